@@ -40,6 +40,10 @@ const FREE_THREAD_TIMEOUT: Timespec = Timespec {
 const RESERVED_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the status reports the limit after it has closed or refused a connection.
 const LIMIT_REPORT_DURATION: Duration = Duration::from_secs(10);
+/// How long a thread waits for the next request of the same connection, while at most one in this many
+/// slots is held. That saves the request a lock, an epoll call and its buffers (journal/connections.md).
+const LINGER_DURATIONS: [(usize, Duration); 2] =
+    [(8, Duration::from_secs(1)), (2, Duration::from_millis(5))];
 const STOP_EVENT_KEY: ConnectionKey = ConnectionKey::MAX;
 
 pub(super) type HandlerFactory = dyn Fn(Connection, Peer) -> Handler + Send + Sync;
@@ -409,8 +413,13 @@ impl Pool {
         self.queued_count.load(Relaxed) > 0
     }
 
-    pub fn has_spare_slots(&self) -> bool {
-        2 * self.free_slot_count.load(Relaxed) >= self.config.max_request_threads
+    pub fn get_linger_duration(&self) -> Duration {
+        let held_count = self.config.max_request_threads - self.free_slot_count.load(Relaxed);
+        // A lingering connection does not count as idle, and a full listener needs some that do.
+        let slot_count = (self.config.max_request_threads).min(self.config.max_connections);
+        (LINGER_DURATIONS.iter())
+            .find(|(divisor, _)| held_count <= slot_count / divisor)
+            .map_or(Duration::ZERO, |(_, duration)| *duration)
     }
 
     pub fn get_status(&self) -> ConnectionStatus {

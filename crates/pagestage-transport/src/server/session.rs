@@ -6,10 +6,6 @@ use super::admission::ClientKey;
 use super::pool::Pool;
 use crate::Connection;
 
-/// How long a thread waits for the next request of the same connection, while slots are plentiful.
-/// A sequence of requests thus takes no lock and makes no epoll call.
-const LINGER_DURATION: Duration = Duration::from_millis(5);
-
 /// The application's choice for a new connection.
 pub enum Handler {
     /// Runs on its own thread until the connection ends.
@@ -63,6 +59,6 @@ impl RequestSlot<'_> {
 
     /// Returns how long the session may wait for a request before it returns [`Suspension::Idle`].
     pub fn get_linger_duration(&self) -> Duration {
-        LINGER_DURATION * u32::from(self.is_held && self.pool.has_spare_slots())
+        self.pool.get_linger_duration() * u32::from(self.is_held)
     }
 }

@@ -47,12 +47,14 @@ fn reclaimable_build_is_deleted_and_undecided_build_is_kept() {
 
 #[test]
 fn only_the_history_of_a_majority_reclaims_a_build() {
-    let cluster = TestCluster::start(3);
-    let extents = cluster.upload_pages(64).get_extents();
+    let mut cluster = TestCluster::start(3);
     let nodes = [0, 1, 2].map(StoreNodeId);
+    (cluster.log.lock().map.placements).insert(BUILD.database, nodes.into());
+    // A round that began with the earlier placement would take node 0 alone for a majority.
+    (0..3).for_each(|index| cluster.restart_node(index));
+    let extents = cluster.upload_pages(64).get_extents();
     let set_answers = |answers: [(u64, BuildExtents); 3]| {
         let mut log = cluster.log.lock();
-        log.map.placements.insert(BUILD.database, nodes.into());
         let answers = answers.map(|(history, extents)| (HistoryId(history), extents));
         log.replica_answers = nodes.into_iter().zip(answers).collect();
     };
