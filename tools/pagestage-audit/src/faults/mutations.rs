@@ -25,6 +25,7 @@ use crate::load::reader::StoreReader;
 const REPEAT_COUNT: usize = 3;
 /// Reads of a log's recovery that succeed first. They cover the founding of the cluster.
 const READ_SKIP_COUNT: u64 = 60;
+const ATTACH_TIMEOUT: Duration = Duration::from_mins(2);
 /// How long a correct store is given the chance to elect a leader that it must not elect.
 const ELECTION_DURATION: Duration = Duration::from_secs(2);
 
@@ -62,7 +63,9 @@ pub fn run_mutation_schedule(
                 testbed.wait_for_commits(12)?;
                 testbed.cut_all_power(false).map(drop)
             }
-            Mutation::SkipWriterFencing => write_after_replacement(testbed),
+            Mutation::SkipWriterFencing => {
+                run_with_attach_timeout(testbed, write_after_replacement)
+            }
             Mutation::SkipEpochCheck | Mutation::SkipDigestCheck => bail!(
                 "{mutation} has no schedule, because other mechanisms also fence a replaced writer"
             ),
@@ -72,17 +75,32 @@ pub fn run_mutation_schedule(
             Mutation::VoteFromOldDisk => outvote_with_old_disk(testbed, is_active),
             Mutation::AcceptReplacedProcess => outvote_with_replaced_process(testbed, is_active),
             Mutation::TruncateAfterReadError => read_after_failed_recovery(testbed),
-            Mutation::IgnoreHistory => return_after_lossy_override(testbed),
-            Mutation::ReuseLsnsAfterRestart => {
+            Mutation::IgnoreHistory => {
+                run_with_attach_timeout(testbed, return_after_lossy_override)
+            }
+            Mutation::ReuseLsnsAfterRestart => run_with_attach_timeout(testbed, |testbed| {
                 drop(testbed.lose_commits(None)?);
                 testbed.wait_for_commits(16)
-            }
-            Mutation::ReuseLsnsAfterTakeover => {
+            }),
+            Mutation::ReuseLsnsAfterTakeover => run_with_attach_timeout(testbed, |testbed| {
                 while testbed.lose_successor(None)?.is_none() {}
                 testbed.wait_for_commits(2)
-            }
+            }),
         },
     )
+}
+
+/// Runs a `schedule` in which an attach can wait 10 s for a read lease. Its mutation does not stop the
+/// cluster, and a timeout would end the run before the checker could detect it.
+fn run_with_attach_timeout(
+    testbed: &mut Testbed,
+    schedule: impl FnOnce(&mut Testbed) -> Result<()>,
+) -> Result<()> {
+    let timeout = testbed.timeout;
+    testbed.timeout = timeout.max(ATTACH_TIMEOUT);
+    let result = schedule(testbed);
+    testbed.timeout = timeout;
+    result
 }
 
 /// Calls `attempt` until it has returned true [`REPEAT_COUNT`] times.
