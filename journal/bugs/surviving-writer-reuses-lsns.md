@@ -35,7 +35,7 @@ And a restore released its lease before it wrote the control page, so a fenced p
 
 - If a restore without an override loses an attach that followed a restart, the next attach has a gap of the same size. The two are separated by chance, as two overrides of one backup already were. A given lost LSN is used again with a probability of 2^-45 for each later record, which is 1 in 4,000 after ten days at 10,000 records a second.
   Lost records of the backup's own epoch, and those of up to three takeovers, are always skipped. So are those of up to three such attaches after an override.
-- A restore without an override uses the lost epochs again, and so the lost build ids. An epoch has 32 bits, which is too few to skip at each restart.
+- A restore without an override uses the lost epochs again, and so the lost build ids. An epoch has 32 bits, which is too few to skip at each restart. [Two users of those ids](restored-store-reuses-build-ids.md) needed their own check.
 - A restore from a backup repository inherits the LSNs of its source, which closes the gaps below them.
 - A machine that is cloned with its memory shares its epoch. If the records of one clone are lost, the other can use their LSNs.
 - A virtual machine that returns to a snapshot with its memory has not restarted, and skips nothing.

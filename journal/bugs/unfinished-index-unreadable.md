@@ -14,6 +14,8 @@ The bit cannot be in the build's slot, because the read can precede the build, w
 **Rejected.** Zeros for every read of a build would need no change of the storage manager. But a builder that uses the shared buffers would find those zeros in place of a page that it had evicted.
 For the same reason, a read fails in the short time between an operator's abort and the builder's reaction to it.
 
-**Not covered.** On a standby the index has no pages until its publish, so the read fails there.
+**Not covered.** On a standby the index has no pages until its publish, so `ST_EstimatedExtent` fails there, and `pg_prewarm` reads no block.
+A standby's catalog does not tell a hidden index from any other empty relation. Zeros for all of them could turn the failed read of a truncated table into a wrong answer.
+A fix needs that distinction, and a second discard of the index's buffers after the standby has adopted the publish.
 
 **Tests.** `unfinished_indexes`.

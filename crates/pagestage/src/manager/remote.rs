@@ -301,6 +301,12 @@ impl Attachment {
         self.retry_on_timeout(|remote| Ok(remote.client.lookup_relation(database, number, at)?.1))
     }
 
+    /// Fails if the store has lost the record with `lsn`.
+    pub(super) fn confirm_lsn(&self, lsn: Lsn) -> Result<()> {
+        let database = self.node.config.database;
+        self.retry_on_timeout(|remote| remote.client.confirm_lsn(database, lsn).map(drop))
+    }
+
     /// Waits until the build of `generation` has ended. Returns `None` if the store has no such build.
     pub(super) fn wait_for_build_outcome(
         &self,

@@ -123,6 +123,22 @@ fn start_writer() -> (TestNode, RelationId) {
     (writer, report.relation)
 }
 
+/// After a restore of all store disks, a later build can have the generation of a lost one.
+#[test]
+fn relation_that_was_stored_at_a_lost_lsn_is_not_adopted() {
+    let (writer, _) = start_writer();
+    let mut standby = Standby::start(&writer, 8);
+    let build = writer.stage_build(RelationNumber(NUMBER.0 + 1), 1);
+    let relation = build.finish(|_| Ok(())).unwrap().relation;
+    let mut client = StoreClient::new(&writer.config.store).unwrap();
+    let lost_lsn = client.get_history(DatabaseId(0)).unwrap().skipped_lsns[0].start;
+    let stored = pagestage_proto::decode(&pagestage_proto::encode(&(relation, lost_lsn)));
+    assert_error!(
+        standby.replayer.find_replayed_relation(stored.unwrap()),
+        Error::Store(pagestage_proto::StoreError::HistoryChanged { .. })
+    );
+}
+
 /// Creates an empty relation. Returns what the host logs: its id, and an LSN at which the store has it.
 fn create_logged_relation(
     manager: &StorageManager,

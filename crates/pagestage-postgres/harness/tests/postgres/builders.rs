@@ -2,6 +2,7 @@
 
 mod failures;
 mod installations;
+mod restored_store;
 
 use pagestage_fault::{Action, ArmedFault};
 use pagestage_postgres_harness::{Builder, DATABASE, TIMEOUT, create_command};

@@ -105,3 +105,20 @@ fn read_after_a_cancelled_build_answers() -> Result<()> {
     assert_eq!(session.compare_scans("places_index", QUERY)?, 20_200);
     testbed.check_consistency()
 }
+
+/// A known issue: see `journal/bugs/unfinished-index-unreadable.md`.
+#[test]
+#[should_panic(expected = "the standby cannot read the unfinished index")]
+fn known_issue_standby_cannot_read_an_unfinished_index() {
+    let (testbed, mut primary) = start_with_places().unwrap();
+    let standby = testbed.start_standby("standby", "").unwrap();
+    let pause = (testbed.arm_point("manager.finish.before_flush", Action::Pause)).unwrap();
+    let build = BackgroundScript::start(&testbed, BUILD).unwrap();
+    pause.wait_for_hit(TIMEOUT).unwrap();
+    let mut session = standby.wait_for_replay(&mut primary).unwrap();
+    (session.run_statement("SELECT pg_prewarm('places_index')")).unwrap();
+    let result = read_index(&mut session);
+    drop(pause);
+    build.join().unwrap();
+    result.expect("the standby cannot read the unfinished index");
+}

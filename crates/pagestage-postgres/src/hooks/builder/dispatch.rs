@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use pagestage_builder::{BuildResult, Choice, Failure, Selector, is_data_error};
+use pagestage_pgdata::RunId;
 use pagestage_proto::{BuilderStatus, Generation};
 use pgrx::pg_sys::panic::pgrx_extern_c_guard as run_guarded;
 use pgrx::pg_sys::{ErrorData, IndexBuildResult, IndexInfo, Relation};
@@ -121,7 +122,8 @@ unsafe fn run_attempt(
         specification.wal_position = job::store_wal_marker()?;
         node::get_manager()?.flush_log()?;
 
-        let mut assignment = 0;
+        // A restored store can use a build's ID again, while a builder still has that build's job (B6).
+        let mut assignment = RunId::generate().0 as u32 >> 1;
         let outcome = loop {
             let builders = list_builders()?;
             let seed = create_seed(build.id().generation, assignment);

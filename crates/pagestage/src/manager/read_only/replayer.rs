@@ -171,6 +171,10 @@ impl Replayer {
             _ => None,
         };
         lsn = lsn.max(commit_lsn.unwrap_or(lsn));
+        if lsn > stored_lsn {
+            // A restored store can have given the generation of a lost relation to another one (R14).
+            attachment.confirm_lsn(stored_lsn)?;
+        }
         let stored = attachment.lookup_relation_at_lsn(relation.number, lsn)?;
         match (stored.filter(|info| info.relation == relation), commit_lsn) {
             (Some(info), Some(_)) => _ = self.adopt_build(relation, lsn, info.fork_sizes)?,
