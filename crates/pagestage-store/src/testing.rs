@@ -116,8 +116,12 @@ impl TestCluster {
         members.lock().clone_from(&config.members);
         config.member_source = Some(MemberSource::new(move || Ok(members.lock().clone())));
         config.validate().expect("the configuration is valid");
-        self.nodes[index] =
-            Some(StoreNode::start_with_server(config, server).expect("start a store node"));
+        // Each thread caches the last block that `raft-engine` read, by its position and not by its
+        // engine. A thread that recovered two logs could read the entries of one in place of the other's.
+        let result = std::thread::spawn(move || StoreNode::start_with_server(config, server))
+            .join()
+            .unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+        self.nodes[index] = Some(result.expect("start a store node"));
     }
 
     /// Returns the identity that a client must present.
