@@ -85,36 +85,33 @@ dependency_directory=$cache_directory/$({
 } | sha256sum | cut -c1-12)
 packages=$dependency_directory/packages
 
-# Barman comes from PyPI, and what it needs from conda-forge, so that the servers' user can run it.
-install_barman() {
-    local installer
+# Usage: create_test_environment NAME PACKAGE...
+create_test_environment() {
+    local installer directory=${cache_directory:?}/$1
     installer=$(command -v micromamba || command -v mamba || command -v conda)
     umask 022
-    rm -rf "${cache_directory:?}/barman"
-    CONDA_PKGS_DIRS=$cache_directory/barman-packages "$installer" create --yes \
-        --prefix "$cache_directory/barman" --override-channels --channel conda-forge python=3.13 pip psycopg2 rsync
-    rm -rf "$cache_directory/barman-packages"
+    rm -rf "$directory"
+    CONDA_PKGS_DIRS=$directory-packages "$installer" create --yes --prefix "$directory" \
+        --override-channels --channel conda-forge "${@:2}"
+    rm -rf "$directory-packages"
+}
+
+# Barman comes from PyPI, and what it needs from conda-forge, so that the servers' user can run it.
+install_barman() {
+    create_test_environment barman python=3.13 pip psycopg2 rsync
     "$cache_directory/barman/bin/pip" install barman==3.20.1
 }
 
-# Only the tests need it. It follows build_all.
-add_barman() {
-    run_step "$cache_directory" install_barman "$(declare -f install_barman)" "Installing Barman"
-    ln --symbolic --force "$cache_directory/barman" "${build_directory:?}"
-}
+# The tests of backups start it as their S3 server.
+install_seaweedfs() { create_test_environment seaweedfs seaweedfs=4.18; }
 
-install_seaweedfs() {
-    local installer
-    installer=$(command -v micromamba || command -v mamba || command -v conda)
-    umask 022
-    rm -rf "${cache_directory:?}/seaweedfs"
-    CONDA_PKGS_DIRS=$cache_directory/seaweedfs-packages "$installer" create --yes \
-        --prefix "$cache_directory/seaweedfs" --override-channels --channel conda-forge seaweedfs=4.18
-    rm -rf "$cache_directory/seaweedfs-packages"
-}
+install_prometheus() { create_test_environment prometheus prometheus=2.34; }
 
-# The tests of backups start it as their S3 server. It follows build_all.
-add_seaweedfs() {
-    run_step "$cache_directory" install_seaweedfs "$(declare -f install_seaweedfs)" "Installing SeaweedFS"
-    ln --symbolic --force "$cache_directory/seaweedfs" "${build_directory:?}"
+# Installs the programs of other projects that only the tests need. It follows build_all.
+add_test_programs() {
+    local name
+    for name in barman seaweedfs prometheus; do
+        run_step "$cache_directory" "install_$name" "$(declare -f "install_$name")" "Installing $name"
+        ln --symbolic --force "$cache_directory/$name" "${build_directory:?}"
+    done
 }
