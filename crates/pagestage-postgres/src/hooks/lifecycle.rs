@@ -156,11 +156,29 @@ fn record_checkpoint() -> Result<()> {
     let progress = &node::get_node().header.wal;
     progress.wait_until_durable(&manager, progress.get_written_end())?;
     let state = RunState {
-        checkpoint_lsn: manager.flush_log()?,
+        checkpoint_lsn: count_as_fsync(|| manager.flush_log())?,
         checkpoint_wal_end: wal_end,
         ..RunState::read(Path::new(""))?
     };
     Ok(state.write(Path::new(""))?)
+}
+
+/// Reports `flush` in `pg_stat_io`, as `mdsyncfiletag` reports the fsync of a local file.
+fn count_as_fsync<T>(flush: impl FnOnce() -> T) -> T {
+    // SAFETY: it reads a setting and the clock.
+    let start_time = unsafe { pg_sys::pgstat_prepare_io_time(pg_sys::track_io_timing) };
+    let result = flush();
+    // SAFETY: it changes process-local counters, which each process that can run a checkpoint has.
+    unsafe {
+        pg_sys::pgstat_count_io_op_time(
+            pg_sys::IOObject::IOOBJECT_RELATION,
+            pg_sys::IOContext::IOCONTEXT_NORMAL,
+            pg_sys::IOOp::IOOP_FSYNC,
+            start_time,
+            1,
+        );
+    }
+    result
 }
 
 #[pg_guard]
