@@ -133,6 +133,15 @@ groups:
         annotations:
           summary: 'Evictions on {{ $labels.instance }} failed.'
 
+      # A standby with recovery_min_apply_delay needs a threshold above that delay.
+      - alert: PagestageStandbyLagging
+        expr: pagestage_standby_lag_seconds > 60
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: 'The standby {{ $labels.standby }} of {{ $labels.instance }} is {{ $value | humanizeDuration }} behind.'
+
       # The lag grows while the agent copies a large index. The store keeps the records meanwhile.
       - alert: PagestageBackupLagging
         expr: pagestage_backup_lag_seconds > 900

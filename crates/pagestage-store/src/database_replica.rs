@@ -40,6 +40,7 @@ impl DatabaseReplica {
         origin: Origin,
         entrance: Entrance,
     ) -> Result<Arc<Self>, NodeError> {
+        context.metrics.database_traffic.add_database(id);
         let path = context.directory.get_database_path(id);
         let open_database = || {
             Ok(Database::open(

@@ -22,6 +22,7 @@ mod consensus;
 mod data_directory;
 pub mod database;
 mod database_drop;
+mod database_metrics;
 mod database_replica;
 mod disk;
 mod error;

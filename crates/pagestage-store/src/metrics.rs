@@ -9,6 +9,8 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+use crate::database_metrics::DatabaseTraffic;
+
 /// Name, help text and value of a gauge that is derived from the node's status.
 type StatusGauge = (&'static str, &'static str, fn(&NodeStatus) -> u64);
 
@@ -134,6 +136,7 @@ pub(crate) struct Metrics {
     pub(crate) rewritten_pages: Counter,
     pub(crate) background_read_pages: Counter,
     pub(crate) corrupt_images: Gauge,
+    pub(crate) database_traffic: DatabaseTraffic,
     /// The input of the scheduler, which resets it (R6).
     pub(crate) foreground_request_counter: Arc<AtomicU32>,
     status_gauges: [Gauge; STATUS_GAUGES.len()],
@@ -156,6 +159,7 @@ impl Default for Metrics {
             rewritten_pages: Counter::default(),
             background_read_pages: Counter::default(),
             corrupt_images: Gauge::default(),
+            database_traffic: DatabaseTraffic::default(),
             foreground_request_counter: Arc::default(),
             status_gauges: Default::default(),
         }
@@ -169,6 +173,7 @@ impl Metrics {
 
     pub(crate) fn register_metrics(&self, registry: &mut Registry) {
         let registry = registry.sub_registry_with_prefix("store");
+        self.database_traffic.register_metrics(registry);
         let metrics = self.clone();
         registry.register(
             "read_seconds",

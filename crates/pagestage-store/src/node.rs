@@ -12,6 +12,7 @@ use prometheus_client::registry::Registry;
 
 use crate::bulk::BulkStore;
 use crate::consensus::{Context, abandon_pending_writes};
+use crate::database_metrics::DatabaseCollector;
 use crate::groups::Groups;
 use crate::lifecycle::Lifecycle;
 use crate::service::Service;
@@ -175,6 +176,8 @@ impl StoreNode {
             .metrics
             .register_metrics(registry);
         self.service.bulk.register_metrics(registry);
+        let groups = Arc::downgrade(&self.service.groups);
+        registry.register_collector(Box::new(DatabaseCollector(groups)));
     }
 
     /// Transfers the node's leaderships to its peers, so that writes do not wait for an election,

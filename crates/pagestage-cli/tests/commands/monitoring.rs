@@ -67,6 +67,8 @@ fn alert_rules_and_documentation_name_only_existing_metrics() {
         let names: Vec<&str> = text
             .split(|character: char| !character.is_ascii_alphanumeric() && character != '_')
             .filter(|word| word.starts_with("pagestage_"))
+            // Only PostgreSQL exports these. The scenario `test_monitoring.py` checks them.
+            .filter(|word| !word.starts_with("pagestage_standby_"))
             .collect();
         assert!(!names.is_empty(), "{path} names no metric");
         for name in names {

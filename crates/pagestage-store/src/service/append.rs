@@ -125,6 +125,8 @@ impl Service {
         // Raft keeps the buffer, and its memory limits count only the length.
         data.shrink_to_fit();
         replica.group.throttle.admit_append(data.len());
+        let traffic = &self.groups.context.metrics.database_traffic;
+        (traffic.appended_bytes).add_amount(replica.id, data.len() as u64);
         let deadline = Instant::now() + REQUEST_TIMEOUT;
         replica
             .group

@@ -363,10 +363,14 @@ impl Service {
         let (metrics, start) = (&self.groups.context.metrics, Instant::now());
         let result = read()?;
         metrics.read_seconds.observe(start.elapsed().as_secs_f64());
-        match session.pacing.is_background {
-            true => session.record_read(build, block_count),
-            false => metrics.count_foreground_request(),
-        }
+        let page_counter = if session.pacing.is_background {
+            session.record_read(build, block_count);
+            &metrics.database_traffic.background_read_pages
+        } else {
+            metrics.count_foreground_request();
+            &metrics.database_traffic.foreground_read_pages
+        };
+        page_counter.add_amount(build.database, block_count.into());
         Ok(result)
     }
 
