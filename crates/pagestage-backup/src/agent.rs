@@ -182,6 +182,7 @@ impl Agent {
     /// Runs rounds until an error, or only one.
     fn run_session(&self, is_single_round: bool) -> Result<Series> {
         let mut client = StoreClient::new(&self.options.store)?;
+        client.enable_read_pacing();
         let archive = self.open_archive(&mut client)?;
         let listing = self.repository.load_listing(archive.series)?;
         let previous_tip = self.lease_tip(&archive, &mut client, &listing)?;
@@ -203,7 +204,6 @@ impl Agent {
         });
         let (leased_lsn, is_cancelled) = (AtomicU64::new(tip.point.lsn.0), AtomicBool::new(false));
         let mut lease_client = client.clone();
-        client.enable_read_pacing();
         client.set_follower_preference(true);
         let mut session = Session {
             agent: self,

@@ -6,6 +6,9 @@ use std::time::Duration;
 use pagestage_cluster::Node;
 use pagestage_fault::{Action, FaultController, Rule};
 use pagestage_proto::{DatabaseId, PAGE_SIZE, StoreError, WriterId};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
 use crate::harness::{TestCluster, generate_pages, list_paths, wait_until};
@@ -240,4 +243,129 @@ fn node_that_was_down_deletes_a_database_that_no_longer_exists() {
     cluster.start_node(node).unwrap();
     wait_for_deletion(&cluster, &[node], &relations);
     assert_eq!(list_databases(&cluster), [Value::Null; 0]);
+}
+
+/// Each also kills the command.
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum DropFault {
+    KillCommand,
+    KillNode,
+    PauseNode,
+    KillAllNodes,
+}
+
+impl DropFault {
+    const ALL: [Self; 4] = [
+        Self::KillCommand,
+        Self::KillNode,
+        Self::PauseNode,
+        Self::KillAllNodes,
+    ];
+}
+
+/// Interrupts drops of database 0 with the faults of `seed`, and checks R16 after each. The seed fixes the
+/// faults and their delays, and no assertion depends on the interleaving.
+fn run_drop_schedule(seed: u64) {
+    const FAULT_COUNT: usize = 3;
+    let mut random = SmallRng::seed_from_u64(seed);
+    let cluster = TestCluster::start_with(|options| {
+        options.store_node_count = 3 + seed as usize % 2;
+        options.compute_node_count = 2;
+        options.fault_injection = true;
+        options.store_overrides = toml::toml! {
+            database.extent_page_count = 64
+            replication.writer_lease = "1s"
+        };
+    });
+    let nodes = cluster.list_store_nodes();
+    cluster.write_file("other", generate_pages(seed + 2000, PAGE_COUNT));
+    cluster.run_json("build import --database 1 --relation 1 other");
+    cluster.stop_node(Node::Compute(1)).unwrap();
+    let mut client = cluster.create_client().unwrap();
+    let mut last_lsn = 0;
+    for round in 0..2 {
+        let (relations, lsn) = import_relations(&cluster, 2 * seed + round);
+        assert!(std::mem::replace(&mut last_lsn, lsn) < lsn);
+        assert_eq!(list_databases(&cluster)[0]["relation_count"], 2);
+        cluster.stop_node(Node::Compute(0)).unwrap();
+        for index in 1..=FAULT_COUNT {
+            let node = nodes[random.random_range(0..nodes.len())];
+            // A seal leads to the end of the drop, so only the last fault waits for it.
+            let is_after_seal = index == FAULT_COUNT;
+            let kind = match is_after_seal {
+                // Any two consecutive seeds have each kind.
+                true => DropFault::ALL[(2 * seed + round) as usize % DropFault::ALL.len()],
+                false => *DropFault::ALL.choose(&mut random).unwrap(),
+            };
+            let delay = Duration::from_millis(random.random_range(0..300));
+            eprintln!(
+                "round {round}: {kind:?} on {node}, is_after_seal={is_after_seal}, {delay:?}"
+            );
+            let exists = client.get_database_status(DatabaseId(0)).unwrap().is_some();
+            let pauses = Vec::from_iter(nodes.iter().filter(|_| exists && is_after_seal).map(
+                |node| {
+                    let faults = FaultController::new(cluster.get_fault_directory(*node)).unwrap();
+                    (faults.arm_point("store.drop.sealed", Rule::always(Action::Pause))).unwrap()
+                },
+            ));
+            let command = cluster.spawn_command(DROP);
+            if pauses.is_empty() {
+                std::thread::sleep(delay);
+            } else {
+                wait_until("the log is sealed, or an earlier drop has ended", || {
+                    (pauses.iter()).any(|pause| pause.wait_for_hit(Duration::ZERO).is_ok())
+                        || client.get_database_status(DatabaseId(0)).unwrap().is_none()
+                });
+            }
+            let is_sealed = !exists || is_after_seal;
+            match kind {
+                DropFault::KillCommand => {}
+                DropFault::KillNode => cluster.kill_node(node).unwrap(),
+                DropFault::PauseNode => cluster.pause_node(node).unwrap(),
+                DropFault::KillAllNodes => cluster.kill_all_nodes().unwrap(),
+            }
+            drop((command, pauses));
+            std::thread::sleep(delay);
+            if kind == DropFault::PauseNode {
+                cluster.resume_node(node).unwrap();
+            }
+            cluster.start_nodes(&nodes).unwrap();
+            // A database is whole until its seal, and a seal is final.
+            let export =
+                cluster.run_command("relation export --database 0 --relation 1 --output -");
+            match export.exit_code {
+                Some(0) => assert!(!is_sealed && export.stdout == relations[0]),
+                _ => wait_until("the drop is complete", || {
+                    client.get_database_status(DatabaseId(0)).unwrap().is_none()
+                }),
+            }
+        }
+        cluster.run_json(DROP);
+        assert!(client.get_database_status(DatabaseId(0)).unwrap().is_none());
+        wait_for_deletion(&cluster, &nodes, &relations);
+        if round == 0 {
+            cluster.start_node(Node::Compute(0)).unwrap();
+            assert_eq!(
+                cluster.run_json("relation list --database 0")["relations"],
+                json!([])
+            );
+        }
+    }
+    cluster.run_json("relation export --database 1 --relation 1 --output output");
+    assert!(cluster.read_file("output") == cluster.read_file("other"));
+}
+
+#[test]
+fn drop_is_atomic_under_the_faults_of_seed_1() {
+    run_drop_schedule(1);
+}
+
+#[test]
+fn drop_is_atomic_under_the_faults_of_seed_2() {
+    run_drop_schedule(2);
+}
+
+#[test]
+fn drop_is_atomic_under_the_faults_of_seed_3() {
+    run_drop_schedule(3);
 }

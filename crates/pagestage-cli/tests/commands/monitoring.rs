@@ -82,7 +82,7 @@ fn alert_rules_and_documentation_name_only_existing_metrics() {
 }
 
 #[test]
-fn export_and_verify_are_background_work() {
+fn export_verify_and_backup_are_background_work() {
     const PAGE_COUNT: u64 = 2048;
     let cluster = TestCluster::start();
     let pages = generate_pages(1, PAGE_COUNT as _);
@@ -104,6 +104,18 @@ fn export_and_verify_are_background_work() {
     assert!(exported_count >= PAGE_COUNT, "{exported_count}");
     cluster.run_json("relation verify --database 0 --relation 7");
     assert!(count_background_pages() >= exported_count + PAGE_COUNT);
+    // The first round takes a snapshot, and the second archives a build and a logged page.
+    let backup = format!(
+        "backup run --database 0 --once --repository file://{}",
+        cluster.get_path("repository").display()
+    );
+    for expected_count in [PAGE_COUNT, PAGE_COUNT + 1] {
+        let previous_count = count_background_pages();
+        cluster.run_json(&backup);
+        assert!(count_background_pages() >= previous_count + expected_count);
+        cluster.import_pages(7, &pages);
+        cluster.import_pages(8, &generate_pages(2, 1));
+    }
 }
 
 #[test]

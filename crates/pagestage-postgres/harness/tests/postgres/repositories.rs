@@ -344,46 +344,58 @@ fn failed_restore_leaves_nothing_and_an_interrupted_one_can_be_repeated() -> Res
     session.run_statement("DELETE FROM items")
 }
 
-#[test]
-fn restore_from_a_repository_that_is_killed_at_any_step_can_be_repeated() -> Result<()> {
+/// Backs up the result of `script`. `interrupt` kills restores, and lets the last one succeed.
+fn check_repeated_restore(
+    script: &str,
+    interrupt: impl FnOnce(&Server, &mut Command) -> Result<()>,
+) -> Result<()> {
     let (testbed, mut session) = start_with_items("")?;
     let repository = create_repository(&testbed);
-    // The table outweighs the hidden relations, so the restore has a rehearsal.
-    session.run_script(
-        "CREATE INDEX items_name ON items (name);
-         CREATE TABLE padding WITH (fillfactor = 10) AS SELECT generate_series(1, 200000); CHECKPOINT",
-    )?;
+    session.run_script(&format!(
+        "CREATE INDEX items_name ON items (name); {script}"
+    ))?;
     crate::restores::renew_base_copy(&mut session)?;
     back_up_once(&testbed, &repository, DATABASE)?;
     // Each repetition waits for the writer lease of its predecessor.
     let destination = Testbed::create_with_store("", false, "replication.writer_lease = '1s'")?;
     let (mut copy, mut command) = prepare_restore(&testbed, &repository, &destination.cluster, 1)?;
-    for (name, skip_count) in [
-        ("backup.restore.marker_created", 0),
-        ("postgres.restore.entry_selected", 100),
-        ("postgres.restore.files_unpacked", 0),
-        ("postgres.restore.entries_removed", 0),
-        ("postgres.restore.files_unpacked", 1),
-    ] {
-        assert!(
-            kill_restore(&copy, &mut command, name, skip_count)?,
-            "{name} {skip_count}"
-        );
-    }
-    // The first four steps only write files. The last one completes the directory before the marker's drop.
-    let mut skip_count = 3;
-    while kill_restore(
-        &copy,
-        &mut command,
-        "postgres.restore.step_executed",
-        skip_count,
-    )? {
-        skip_count += 1;
-    }
-    assert!(skip_count > 3);
+    interrupt(&copy, &mut command)?;
     assert_fails_with(run_command(&mut command), "database 1 is not empty");
     copy.start()?;
     check_items(&copy, &session.query_text(CHECKSUM)?)
+}
+
+#[test]
+fn restore_from_a_repository_that_is_killed_in_its_rehearsal_can_be_repeated() -> Result<()> {
+    // The table outweighs the hidden relations, so the restore unpacks the files twice.
+    let script = "CREATE TABLE padding WITH (fillfactor = 10) AS SELECT generate_series(1, 200000); CHECKPOINT";
+    check_repeated_restore(script, |copy, command| {
+        for (name, skip_count) in [
+            ("backup.restore.marker_created", 0),
+            ("postgres.restore.entry_selected", 100),
+            ("postgres.restore.entries_removed", 0),
+            ("postgres.restore.files_unpacked", 1),
+        ] {
+            assert!(
+                kill_restore(copy, command, name, skip_count)?,
+                "{name} {skip_count}"
+            );
+        }
+        run_command(command).map(drop)
+    })
+}
+
+#[test]
+fn restore_from_a_repository_that_is_killed_at_any_step_can_be_repeated() -> Result<()> {
+    check_repeated_restore("SELECT 1", |copy, command| {
+        // The first four steps only write files. The last one completes the directory before the marker's drop.
+        let mut skip_count = 3;
+        while kill_restore(copy, command, "postgres.restore.step_executed", skip_count)? {
+            skip_count += 1;
+        }
+        assert!(skip_count > 3);
+        Ok(())
+    })
 }
 
 #[test]
