@@ -77,6 +77,7 @@ so `git grep -l WORD journal/bugs` finds the reports on a subject. [Known issues
 - [Base backups, and staged moves of indexes](physical-backups.md)
 - [Continuous backups, and restores to any point in time](continuous-backups.md)
 - [Restores that succeeded with a wrong state, and an agent without a repository](bugs/backup-targets-gave-wrong-states.md)
+- [A standby shut down instead of resetting after the loss of its lease](bugs/standby-stopped-after-lost-lease.md)
 - [A WAL archive that an unpatched server can replay](bugs/wal-archive-did-not-restore.md)
 - [Outdated data directories, file-level tools and cancellation](postgres-safety.md)
 - [The speed of scans and builds](postgres-speed.md)

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use pagestage_client::{Route, StoreClient};
-use pagestage_proto::StoreNodeId;
-use pagestage_proto::admin::AdminRequest;
+use pagestage_client::{ClientError, Route, StoreClient};
+use pagestage_proto::admin::{AdminRequest, AdminResponse};
+use pagestage_proto::{Request, StoreError, StoreNodeId};
 use pagestage_shmem::testing::ProcessTest;
 use tempfile::TempDir;
 
@@ -862,6 +862,63 @@ fn retained_generation_is_skipped_at_an_lsn_after_its_drop() {
     writer.manager.drop_relation(relation).unwrap();
     let lsn = writer.manager.flush_log().unwrap();
     assert_eq!(standby.find_relation_at(relation, lsn), None);
+}
+
+#[test]
+fn adoption_of_a_build_after_the_loss_of_the_lease_stops_the_node() {
+    for has_commit_record in [true, false] {
+        let writer = start_writer_without_retention();
+        let report = writer.stage_build(NUMBER, 4).finish(|_| Ok(())).unwrap();
+        write_pages(&writer.manager, report.relation, 0..1, 2).unwrap();
+        let base_lsn = writer.manager.flush_log().unwrap();
+        let mut standby = Standby::start(&writer, 16);
+        let (later, _) = create_logged_relation(
+            &writer.manager,
+            RelationNumber(100),
+            RelationKind::Permanent,
+        );
+        write_pages(&writer.manager, report.relation, 0..1, 3).unwrap();
+        writer.manager.flush_log().unwrap();
+        let (mut client, database) = (
+            StoreClient::new(&writer.config.store).unwrap(),
+            DatabaseId(0),
+        );
+        // The service replaces an expired lease while that is possible.
+        wait_until(|| {
+            let status =
+                client.send_admin_request(Route::Leader(database), AdminRequest::GetNodeStatus);
+            if let Ok(AdminResponse::NodeStatus(status)) = status {
+                (status.reader_leases.iter())
+                    .for_each(|status| client.release_reader_lease(status.lease).unwrap());
+            }
+            let is_reclaimed = |node| {
+                let request = Request::ListChanges {
+                    database,
+                    after: base_lsn,
+                    last: base_lsn,
+                    cursor: None,
+                };
+                let result = client.send_request(Route::Nodes(&[StoreNodeId(node)]), &request);
+                matches!(
+                    result,
+                    Err(ClientError::Store(StoreError::HistoryReclaimed { .. }))
+                )
+            };
+            (0..3)
+                .all(is_reclaimed)
+                .then_some(())
+                .ok_or("a replica retains the base")
+        });
+        if has_commit_record {
+            let sizes = [Some(4), None, None, None];
+            let result = (standby.replayer).adopt_build(report.relation, report.commit_lsn, sizes);
+            assert_error!(result, Error::NodeStopped { .. });
+        } else {
+            let stored = pagestage_proto::decode(&pagestage_proto::encode(&(later, base_lsn)));
+            let result = standby.replayer.find_replayed_relation(stored.unwrap());
+            assert_error!(result, Error::NodeStopped { .. });
+        }
+    }
 }
 
 #[test]

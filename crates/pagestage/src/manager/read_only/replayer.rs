@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use pagestage_proto::{
     BuildOutcome, FORK_COUNT, Fork, ForkSizes, Generation, Lsn, RelationId, RelationInfo,
-    RelationNumber, Visibility,
+    RelationNumber, StoreError, Visibility,
 };
 
 use super::memory::Base;
@@ -98,7 +98,7 @@ impl Replayer {
             std::thread::sleep(WAIT_SLICE / 10);
         }
         let lsn = node.get_statistics().base_lsn;
-        let infos = node.manager.inner.list_relations_at_lsn(lsn)?;
+        let infos = node.list_stored_relations(lsn)?;
         let mut replayer = Self {
             node,
             relations: HashMap::new(),
@@ -175,7 +175,8 @@ impl Replayer {
             // A restored store can have given the generation of a lost relation to another one (R14).
             attachment.confirm_lsn(stored_lsn)?;
         }
-        let stored = attachment.lookup_relation_at_lsn(relation.number, lsn)?;
+        let stored = attachment.lookup_relation_at_lsn(relation.number, lsn);
+        let stored = self.node.stop_on_store_error(stored)?;
         match (stored.filter(|info| info.relation == relation), commit_lsn) {
             (Some(info), Some(_)) => _ = self.adopt_build(relation, lsn, info.fork_sizes)?,
             (Some(info), None) => _ = self.insert_stored(relation, info.fork_sizes, lsn)?,
@@ -248,7 +249,7 @@ impl Replayer {
         let lsn = commit_lsn.max(self.node.get_statistics().base_lsn);
         // A base after the commit can have a truncation or a drop that the host has yet to replay.
         let stored_sizes = if lsn > commit_lsn {
-            let infos = self.node.manager.inner.list_relations_at_lsn(lsn)?;
+            let infos = self.node.list_stored_relations(lsn)?;
             (infos.iter().find(|info| info.relation == relation))
                 .map_or([None; FORK_COUNT], |info| info.fork_sizes)
         } else {
@@ -327,11 +328,7 @@ impl Replayer {
         if lsn <= self.node.get_statistics().base_lsn {
             return Ok(Vec::new());
         }
-        let infos = self.node.manager.inner.list_relations_at_lsn(lsn);
-        let infos = infos.or_else(|error| match error {
-            Error::Store(_) => self.node.stop_on_error(Err(error)),
-            error => Err(error),
-        })?;
+        let infos = self.node.list_stored_relations(lsn)?;
         let infos: HashMap<_, _> =
             (infos.iter().map(|info| (info.relation.number, info))).collect();
         let find_stored = |number| Ok(infos.get(&number).map(|info| info.relation));
@@ -493,6 +490,23 @@ impl Replayer {
         };
         self.relations.insert(number, replayed);
         Ok(descriptor.relation)
+    }
+}
+
+impl ReadOnlyNode {
+    fn list_stored_relations(&self, lsn: Lsn) -> Result<Vec<RelationInfo>> {
+        self.stop_on_store_error(self.manager.inner.list_relations_at_lsn(lsn))
+    }
+
+    /// The store refuses an LSN from the base on only after the loss of the lease or of that LSN. The replay
+    /// can notice that before the service does, and the host must then reset the node too.
+    fn stop_on_store_error<T>(&self, result: Result<T>) -> Result<T> {
+        match result {
+            // A reset would repeat this one.
+            Err(Error::Store(StoreError::PermissionDenied { .. })) => result,
+            Err(Error::Store(_)) => self.stop_on_error(result),
+            result => result,
+        }
     }
 }
 
