@@ -530,7 +530,7 @@ impl State {
     }
 
     /// Keeps the newest `outcome_limit` outcomes of builds that have no retained relation. It
-    /// scans only at twice the limit, which amortizes the cost.
+    /// scans all builds, so the leader passes its limit only after that many new ones.
     fn expire_outcomes(&mut self, outcome_limit: usize) {
         if self.ended_builds.len() <= 2 * outcome_limit {
             return;
@@ -551,6 +551,7 @@ impl State {
             self.build_histories.remove(&generation);
             self.expired_generation = self.expired_generation.max(generation);
         }
+        self.scanned_build_count = self.ended_builds.len();
     }
 }
 

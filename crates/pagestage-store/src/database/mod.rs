@@ -273,10 +273,12 @@ impl Database {
             .lock()
             .record_sample(now, state.last_lsn, config.retention)
             .min(state.get_horizon_limit());
-        (lsn > state.horizon_lsn).then_some(Command::AdvanceHorizon {
-            lsn,
-            outcome_limit: config.build_outcome_limit,
-        })
+        let new_build_count = (state.ended_builds.len()).saturating_sub(state.scanned_build_count);
+        let outcome_limit = match new_build_count >= config.build_outcome_limit as usize {
+            true => config.build_outcome_limit,
+            false => u32::MAX,
+        };
+        (lsn > state.horizon_lsn).then_some(Command::AdvanceHorizon { lsn, outcome_limit })
     }
 
     /// Returns the LSN that the horizon would have without reader leases, as of the last poll.

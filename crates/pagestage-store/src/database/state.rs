@@ -102,6 +102,9 @@ pub(super) struct State {
     /// scan all the generations that it had during the retention period.
     #[serde(skip)]
     pub unused_numbers: OrdSet<RelationNumber>,
+    /// The length of `ended_builds` after this process's last expiry. Only proposals depend on it.
+    #[serde(skip)]
+    pub scanned_build_count: usize,
 }
 
 impl State {

@@ -1,6 +1,6 @@
 //! Completeness, terminal records and the lifetime of extents (R1, R3, R5).
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pagestage_proto::*;
 use pagestage_store::database::{BuildExtents, Command, ExtentRelocation};
@@ -241,6 +241,26 @@ fn expired_outcome_of_a_committed_build_is_not_reported_as_aborted() {
             Ok(BuildOutcome::Committed { .. })
         ));
     }
+}
+
+#[test]
+fn outcomes_are_scanned_again_only_after_enough_new_builds() {
+    let mut replica = Replica::new();
+    (replica.config.build_outcome_limit, replica.config.retention) = (2, Duration::ZERO);
+    let mut replica = replica.restart_after_power_loss();
+    let mut commit_builds = |numbers: std::ops::Range<u64>| {
+        for number in numbers {
+            let relation = replica.begin_build(number);
+            replica.append_records([make_commit(relation, &[], None)]);
+        }
+        let command = replica.database.poll_horizon(Instant::now()).unwrap();
+        let Command::AdvanceHorizon { outcome_limit, .. } = command else {
+            panic!("expected an advance of the horizon");
+        };
+        replica.apply_command(command).unwrap();
+        outcome_limit
+    };
+    assert_eq!([1..6, 6..7, 7..8].map(&mut commit_builds), [2, u32::MAX, 2]);
 }
 
 #[test]
