@@ -1,6 +1,7 @@
 //! The settings of a builder, and those that it gives the server of a job.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use pagestage_client::ClientConfig;
 use pagestage_pgdata::format_setting;
@@ -53,6 +54,8 @@ pub struct BuilderConfig {
     pub program_directory: PathBuf,
     /// The most jobs that run at once.
     pub slot_count: u32,
+    /// While a write to `directory` takes longer, jobs fail and the builder is not in the pool.
+    pub disk_timeout: Duration,
     /// Server settings that override those of the primary and of its session.
     pub settings: Vec<(String, String)>,
 }
@@ -75,6 +78,9 @@ impl BuilderConfig {
         if !(1..=MAX_BUILDER_SLOTS).contains(&self.slot_count) {
             let detail = format!("{} is not from 1 to {MAX_BUILDER_SLOTS}", self.slot_count);
             return create_error("the number of jobs", detail);
+        }
+        if self.disk_timeout.is_zero() {
+            return create_error("the disk timeout", "it is 0".into());
         }
         if self.databases.is_empty() {
             return create_error("the databases", "the list is empty".into());

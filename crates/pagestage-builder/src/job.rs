@@ -9,6 +9,7 @@ use pagestage::RemoteControls;
 use pagestage_client::{JobChannel, StoreClient};
 use pagestage_proto::{BuildId, BuilderKey, DatabaseId, JobId, decode, encode};
 
+use crate::disk_probe::DiskProbe;
 use crate::link::{WorkerInput, WorkerOutput};
 use crate::server::{JobServer, ServerEvent};
 use crate::{BuilderConfig, Command, Failure, JobStatus, Reply, ReplyMessage, ServerMessage};
@@ -71,7 +72,7 @@ impl<'a> Job<'a> {
     }
 
     /// Returns after the build has ended or the builder stops, and the server's files are deleted.
-    pub fn run(mut self, has_slot: bool, is_stopping: &dyn Fn() -> bool) {
+    pub fn run(mut self, has_slot: bool, disk: &DiskProbe, is_stopping: &dyn Fn() -> bool) {
         match has_slot {
             true => self.status = Some(JobStatus::default()),
             false => self.send_reply(Reply::Busy),
@@ -82,6 +83,12 @@ impl<'a> Job<'a> {
                 self.report_failure("the builder is stopping".into());
                 self.exchange_messages(Duration::ZERO);
                 break;
+            }
+            if disk.has_timed_out() {
+                let timeout = self.config.disk_timeout;
+                self.report_failure(format!(
+                    "its disk has not completed a write within {timeout:?}"
+                ));
             }
             // Only one side can have news, so the wait is on that side.
             let (server_timeout, store_timeout) = match self.is_working {

@@ -11,6 +11,7 @@
 
 mod config;
 pub mod data_files;
+mod disk_probe;
 mod error;
 mod job;
 pub mod link;

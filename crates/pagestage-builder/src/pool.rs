@@ -14,6 +14,7 @@ use pagestage_proto::{BuilderKey, BuilderPoll, DatabaseId, JobId, StoreError};
 use parking_lot::Mutex;
 
 use crate::config::JOBS_DIRECTORY;
+use crate::disk_probe::DiskProbe;
 use crate::job::Job;
 use crate::{BuilderConfig, Error, Result};
 
@@ -29,6 +30,7 @@ struct Builder<'a> {
     key: BuilderKey,
     should_stop: &'a (dyn Fn() -> bool + Sync),
     has_failed: AtomicBool,
+    disk: DiskProbe,
     /// The jobs that have a slot.
     running_jobs: Mutex<Vec<(DatabaseId, JobId)>>,
 }
@@ -40,7 +42,8 @@ pub fn run_builder(config: &BuilderConfig, should_stop: impl Fn() -> bool + Sync
     if rustix::process::geteuid().is_root() {
         return Err(Error::RunsAsRoot);
     }
-    let _lock = prepare_directory(&config.directory.join(JOBS_DIRECTORY))?;
+    let jobs_directory = config.directory.join(JOBS_DIRECTORY);
+    let _lock = prepare_directory(&jobs_directory)?;
     let mut client = StoreClient::new(&config.store)?;
     client.set_timeout(Some(REQUEST_TIMEOUT));
     let builder = &Builder {
@@ -48,6 +51,7 @@ pub fn run_builder(config: &BuilderConfig, should_stop: impl Fn() -> bool + Sync
         key: generate_builder_key()?,
         should_stop: &should_stop,
         has_failed: AtomicBool::new(false),
+        disk: DiskProbe::start(&jobs_directory, config.disk_timeout)?,
         running_jobs: Mutex::default(),
     };
     tracing::info!(config.name, config.slot_count, "the builder waits for jobs");
@@ -100,6 +104,11 @@ impl Builder<'_> {
         let mut jobs = BTreeMap::<JobId, Arc<AtomicBool>>::new();
         let mut has_logged_error = false;
         while !self.is_stopping() {
+            if jobs.is_empty() && self.disk.has_timed_out() {
+                // The builder leaves the pool by its silence.
+                thread::sleep(RETRY_DELAY);
+                continue;
+            }
             let poll = self.create_poll(database, jobs.keys().copied().collect());
             let timeout = match jobs.is_empty() {
                 true => IDLE_POLL_TIMEOUT,
@@ -171,7 +180,7 @@ impl Builder<'_> {
             (database, id),
             Arc::clone(&is_cancelled),
         );
-        let run_job = move || job.run(has_slot, &|| self.is_stopping());
+        let run_job = move || job.run(has_slot, &self.disk, &|| self.is_stopping());
         let spawned = (thread::Builder::new().name("job".into())).spawn_scoped(scope, run_job);
         spawned.map(|_| is_cancelled).map_err(Error::Thread)
     }

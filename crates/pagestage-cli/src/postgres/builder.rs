@@ -30,6 +30,9 @@ pub struct BuilderArguments {
     /// How many indexes to build at once
     #[arg(long, value_name = "COUNT", default_value_t = 1)]
     jobs: u32,
+    /// How long a write to the directory may take before the jobs fail
+    #[arg(long, value_name = "DURATION", default_value = "1m", value_parser = humantime::parse_duration)]
+    disk_timeout: std::time::Duration,
     /// A server setting that replaces the primary's, such as maintenance_work_mem=16GB; can be repeated
     #[arg(long = "setting", value_name = "NAME=VALUE", value_parser = parse_setting)]
     settings: Vec<(String, String)>,
@@ -78,6 +81,7 @@ pub fn run_command(arguments: BuilderArguments) -> Result<Report> {
         directory: std::path::absolute(arguments.directory)?,
         program_directory: arguments.programs.find_directory()?,
         slot_count: arguments.jobs,
+        disk_timeout: arguments.disk_timeout,
         settings: arguments.settings,
     };
     tracing_subscriber::fmt()

@@ -153,6 +153,24 @@ fn build_runs_locally_after_its_builder_is_cut_off() -> Result<()> {
 }
 
 #[test]
+fn builder_whose_disk_hangs_fails_its_job_and_leaves_the_pool() -> Result<()> {
+    let (testbed, mut session) =
+        start_with_items(&format!("{SETTINGS}\npagestage.build_location = auto"))?;
+    let builder = testbed.start_builder("first", &["--disk-timeout", "10s"])?;
+    let (build, pause) =
+        start_paused_job(&testbed, &builder, CREATION, "postgres.job.pages_written")?;
+    let hang = builder.arm_point("builder.disk.probe", Action::Pause)?;
+    wait_until(&mut session, "count(*) = 0 FROM pagestage_builders")?;
+    build.join()?;
+    let expected = "its disk has not completed a write within 10s";
+    assert!(testbed.server.read_log().contains(expected));
+    drop((hang, pause));
+    builder.wait_until_listed(&mut session)?;
+    builder.wait_for_cleanup()?;
+    check_index(&mut session)
+}
+
+#[test]
 fn build_runs_locally_after_three_builders_lack_space() -> Result<()> {
     let (testbed, mut session) =
         start_with_items(&format!("{SETTINGS}\nmaintenance_work_mem = 1MB"))?;
