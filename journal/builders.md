@@ -74,6 +74,7 @@ And a setting that only the builder rejected had the SQLSTATE of a data exceptio
 - Replay of an in-place tablespace ended the builder's server with a `PANIC`, until it got `allow_in_place_tablespaces`.
 - The query for the versions kept its catalog locks for the whole build. A rolled-back subtransaction released them, but also ended the statement's progress report. The query now has its own resource owner.
 - A standby does not accept connections while its primary's snapshot has overflowed subtransactions. The session logs its running transactions each second, and gives up after `builder_timeout`.
+- A builder whose disk hung kept its job for ever, because a thread sends the heartbeats. A timeout on the progress would also end a long sort, and the worker's CPU time grows while it polls. The builder therefore times a small synced write every 2 s.
 
 ## Measurements
 
@@ -93,4 +94,5 @@ Not measured: the primary's CPU time under writes, its query latency, and the th
 
 ## The default
 
-`pagestage.build_location` is `local` until an independent test has examined builders, because a fault in them gives a wrong index without an error.
+`pagestage.build_location` was `local` until an independent test had examined builders, because a fault in them gives a wrong index without an error.
+That test found the unequal installations above. The default has been `auto` since their fix, and changes nothing until an operator starts a builder.

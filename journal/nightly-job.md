@@ -22,7 +22,8 @@ The run's record is only the set of index OIDs at its start. `REINDEX CONCURRENT
 The first design had one row for each index, which the job updated after each build.
 
 A record is deleted only when all servers have succeeded. Otherwise a second run for one unreachable server would rebuild the other 39. The record expires after 12 hours, so one index that always fails does not freeze the others.
-The cost is that a deadline which is too short every night always leaves the same small indexes out. The exit code 5 shows that.
+A deadline that was too short every night then always left the same small indexes out. A run that stops at its deadline now counts, for each index, how often in a row it had no attempt, and the next run sorts by that count first.
+Sorting the unfinished indexes by ascending size would alternate between two sets and starve a third. Sorting by age would put an index that never fits at the front for ever.
 
 ## Which invalid indexes are the job's
 
@@ -54,6 +55,7 @@ A build that waits for another build uses no CPU and no staging space, so it giv
 
 With `auto` alone, the job could not know whether a further session would find a builder or exceed the server's limit. So it reads the view `pagestage_builders` twice a second, and sends each statement with `local` or `builder`.
 The server picks the builder, so the job counts slots instead of naming them. The first version keyed the slots by name, which the slots of one builder share, and so used one slot of each builder. A statement with `builder` waits for ever if the pool is empty, so the job cancels it after 10 s without a builder, and the index returns to the queue.
+After three failed jobs, such a statement used to build locally, beyond `--jobs`. The job cannot see that in time, so it sets `pagestage.builder_fallback = off`, and the statement fails instead.
 
 ## The client library
 

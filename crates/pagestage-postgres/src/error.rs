@@ -65,6 +65,8 @@ pub enum Error {
          or set pagestage.build_location to auto or local"
     )]
     NoCompatibleBuilder,
+    #[error("no builder has built the index, and pagestage.builder_fallback is off")]
+    FallbackDisabled,
     #[error("a standby cannot write to the store")]
     ReadOnly,
     #[error("a standby can be promoted only after all WAL, and not with a recovery target")]
@@ -288,6 +290,7 @@ impl Error {
             | Self::NotStandby
             | Self::NotPromoted
             | Self::NoCompatibleBuilder
+            | Self::FallbackDisabled
             | Self::HistoryDiverged(_)
             | Self::DelayLost(_)
             | Self::IncompleteReplay

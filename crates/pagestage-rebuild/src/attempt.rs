@@ -16,7 +16,7 @@ use crate::error::{Error, Result};
 use crate::job::{DatabaseContext, Event};
 use crate::leftovers::remove_leftovers;
 use crate::recorder::{Recorder, format_writer_lock};
-use crate::records::{AttemptRecord, RecordId, Records};
+use crate::records::{AttemptRecord, Backlog, RecordId, Records};
 use crate::schedule::Location;
 
 const CANCEL_INTERVAL: Duration = Duration::from_millis(500);
@@ -152,7 +152,9 @@ impl Attempt {
         if let Some(location) = self.location {
             statements += match location {
                 Location::Local => "SET pagestage.build_location = local;",
-                Location::Builder => "SET pagestage.build_location = builder;",
+                Location::Builder => {
+                    "SET pagestage.build_location = builder; SET pagestage.builder_fallback = off;"
+                }
             };
         }
         if let Some(deadline) = self.context.deadline {
@@ -255,19 +257,23 @@ async fn clean_up_table(context: &DatabaseContext, records: Records<'_>, table: 
     Ok(())
 }
 
-/// Deletes the record of a `completed_run`, cleans up this run's `dirty_tables`, and then the tables of
-/// any other run that has ended.
+/// Saves the `backlog`, deletes the record of a `completed_run`, cleans up this run's `dirty_tables`,
+/// and then the tables of any other run that has ended.
 pub(crate) async fn finish_database(
     context: &DatabaseContext,
     database: DatabaseIdentity,
     dirty_tables: BTreeSet<u32>,
     completed_run: Option<RecordId>,
+    backlog: Option<Backlog>,
 ) -> Result<()> {
     let client = connect_to_database(context, database).await?;
     let records = Records {
         client: &client,
         database,
     };
+    if let Some(backlog) = backlog {
+        (records.replace_backlog(&context.options.selection, backlog)).await?;
+    }
     if let Some(record) = completed_run {
         records.delete_record(record).await?;
         context.send_event(Event::RunClosed);

@@ -10,7 +10,7 @@ use tokio_postgres::Client;
 use crate::catalog::{DatabaseIdentity, Index, Instance, list_indexes, read_instance};
 use crate::error::{Error, Result};
 use crate::job::{DatabaseContext, Event, compute_retry_delay};
-use crate::records::{RecordId, Records};
+use crate::records::{Backlog, RecordId, Records};
 use crate::schedule::{Location, Pool};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -27,6 +27,7 @@ pub(crate) struct Plan {
     pub(crate) record: RecordId,
     /// The indexes that no earlier or concurrent run has rebuilt.
     pub(crate) pending_indexes: BTreeSet<u32>,
+    pub(crate) backlog: Backlog,
     pub(crate) builders: Option<BuilderAccess>,
 }
 
@@ -122,6 +123,7 @@ async fn plan_database(context: &DatabaseContext) -> Result<(Client, Plan)> {
         problems,
         record,
         pending_indexes,
+        backlog: records.read_backlog(&options.selection).await?,
         builders: find_builder_access(&client).await?,
     };
     Ok((client, plan))
@@ -130,8 +132,8 @@ async fn plan_database(context: &DatabaseContext) -> Result<(Client, Plan)> {
 async fn find_builder_access(client: &Client) -> Result<Option<BuilderAccess>> {
     let query = "
         SELECT pg_class.oid::regclass::text,
-               CASE location WHEN 'auto' THEN pg_size_bytes(current_setting('pagestage.min_builder_table_size'))
-                             ELSE 0 END,
+               greatest(pg_size_bytes(current_setting('pagestage.min_staged_table_size')),
+                        CASE location WHEN 'auto' THEN pg_size_bytes(current_setting('pagestage.min_builder_table_size')) END),
                location = 'auto'
         FROM pg_extension JOIN pg_class ON relnamespace = extnamespace AND relowner = extowner,
              current_setting('pagestage.build_location', true) AS location

@@ -3,7 +3,7 @@
 //! A record is an immutable large object of the job's role, so it follows a failover. Unlike a table,
 //! it needs no privilege, no other role can forge it, and logical replication does not publish it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,7 @@ use crate::error::Result;
 
 /// The comments that mark the large objects. They end in the format's version.
 const RUN_COMMENT: &str = "pagestage postgres rebuild: run, version 1";
+const BACKLOG_COMMENT: &str = "pagestage postgres rebuild: backlog, version 1";
 const ATTEMPT_COMMENT: &str = "pagestage postgres rebuild: attempt, version 1";
 
 /// The first keys of the advisory locks, which are "psr0" and "psr1" in ASCII.
@@ -31,6 +32,16 @@ struct RunRecord {
     start_time: SystemTime,
     /// A concurrent rebuild changes an index's OID, in the transaction that replaces the index.
     indexes: BTreeSet<u32>,
+}
+
+/// For each index's OID, how many deadlines in a row have passed before the index could start (N2).
+pub(crate) type Backlog = BTreeMap<u32, u32>;
+
+/// Exists from a run's deadline until one with the same selection has succeeded.
+#[derive(Serialize, Deserialize)]
+struct BacklogRecord {
+    selection: Selection,
+    backlog: Backlog,
 }
 
 /// Exists from the creation of a `REINDEX`'s new index until the statement has left no invalid index.
@@ -63,9 +74,7 @@ impl Records<'_> {
         indexes: BTreeSet<u32>,
         resume_window: Duration,
     ) -> Result<(RecordId, BTreeSet<u32>)> {
-        // Two runs that start at once must agree on one record.
-        let lock = format!("BEGIN; SELECT pg_advisory_xact_lock({RUN_LOCK_CLASS}, 0)");
-        self.client.batch_execute(&lock).await?;
+        self.begin_locked_transaction().await?;
         let now: SystemTime = (self
             .client
             .query_one("SELECT clock_timestamp()", &[])
@@ -97,6 +106,38 @@ impl Records<'_> {
         };
         self.client.batch_execute("COMMIT").await?;
         Ok(run)
+    }
+
+    pub(crate) async fn read_backlog(self, selection: &Selection) -> Result<Backlog> {
+        let records = self.list_records::<BacklogRecord>(BACKLOG_COMMENT).await?;
+        let mut records = records.into_iter().map(|(_, record)| record);
+        let record = records.find(|record| record.selection == *selection);
+        Ok(record.map(|record| record.backlog).unwrap_or_default())
+    }
+
+    /// An empty `backlog` leaves no record.
+    pub(crate) async fn replace_backlog(
+        self,
+        selection: &Selection,
+        backlog: Backlog,
+    ) -> Result<()> {
+        self.begin_locked_transaction().await?;
+        for (id, record) in self.list_records::<BacklogRecord>(BACKLOG_COMMENT).await? {
+            if record.selection == *selection {
+                self.delete_record(id).await?;
+            }
+        }
+        if !backlog.is_empty() {
+            let selection = selection.clone();
+            (self.insert_record(BACKLOG_COMMENT, &BacklogRecord { selection, backlog })).await?;
+        }
+        Ok(self.client.batch_execute("COMMIT").await?)
+    }
+
+    /// Two runs that start or end at once must agree on one record.
+    async fn begin_locked_transaction(self) -> Result<()> {
+        let statements = format!("BEGIN; SELECT pg_advisory_xact_lock({RUN_LOCK_CLASS}, 0)");
+        Ok(self.client.batch_execute(&statements).await?)
     }
 
     /// Commits the session's open transaction with the record.

@@ -6,9 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 /// Builds of one server that may wait without a job slot. Each holds a connection and a table lock.
 const MAX_IDLE_BUILD_COUNT: usize = 16;
 
-/// An index that waits for its build. The largest is first in order.
+/// An index that waits for its build. Those that earlier runs have not reached are first in order, and
+/// then the largest.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Candidate {
+    pub(crate) missed_deadline_count: Reverse<u32>,
     pub(crate) bytes: Reverse<u64>,
     pub(crate) index: u32,
     pub(crate) table: u32,
@@ -58,12 +60,12 @@ pub(crate) struct Start {
     pub(crate) location: Location,
 }
 
-/// Returns the builds to start now, largest first. `job_limit` is the number of job slots per server.
+/// Returns the builds to start now, in order. `job_limit` is the number of job slots per server.
 pub(crate) fn plan_starts(mut databases: Vec<DatabaseLoad>, job_limit: usize) -> Vec<Start> {
     let mut starts = Vec::new();
     while let Some(start) = (0..databases.len())
         .filter_map(|database| find_start(&databases, database, job_limit))
-        .min_by_key(|start| start.candidate.bytes)
+        .min_by_key(|start| (start.candidate.missed_deadline_count, start.candidate.bytes))
     {
         let database = &mut databases[start.database];
         database.blocked_tables.insert(start.candidate.table);
@@ -169,6 +171,7 @@ mod tests {
                     server,
                     queue: ((0..).zip(indexes))
                         .map(|(index, (bytes, table, can_use_builder))| Candidate {
+                            missed_deadline_count: Reverse(0),
                             bytes: Reverse(bytes),
                             index,
                             table,
@@ -301,6 +304,7 @@ mod tests {
             let database = ModelDatabase {
                 server: 0,
                 queue: BTreeSet::from([Candidate {
+                    missed_deadline_count: Reverse(0),
                     bytes: Reverse(1),
                     index: 1,
                     table: 1,

@@ -58,11 +58,10 @@ pub enum Validation {
 }
 
 pub static VALIDATION: GucSetting<Validation> = GucSetting::<Validation>::new(Validation::Log);
-/// `Auto` takes a large build's CPU time and snapshot off this server. It is off because a wrong index
-/// is silent, and no independent test has tried to break it yet. Make it the default after one has
-/// (journal/builders.md).
 pub static BUILD_LOCATION: GucSetting<BuildLocation> =
-    GucSetting::<BuildLocation>::new(BuildLocation::Local);
+    GucSetting::<BuildLocation>::new(BuildLocation::Auto);
+/// The nightly job turns it off, because a local build needs one of its job slots (N2).
+pub static BUILDER_FALLBACK: GucSetting<bool> = GucSetting::<bool>::new(true);
 /// 1 GB. The start of a builder's server takes about as long as a local build of a smaller table.
 pub static MIN_BUILDER_TABLE_BLOCKS: IntegerSetting = IntegerSetting::new(131_072);
 static BUILDER_TIMEOUT_MS: IntegerSetting = IntegerSetting::new(30_000);
@@ -239,6 +238,9 @@ fn define_builder_settings() {
     GucRegistry::define_enum_guc(c"pagestage.build_location",
         c"Whether a concurrent index build runs on a builder.", c"",
         &BUILD_LOCATION, GucContext::Userset, GucFlags::empty());
+    GucRegistry::define_bool_guc(c"pagestage.builder_fallback",
+        c"Whether the location builder permits a local build after the builders have failed.", c"",
+        &BUILDER_FALLBACK, GucContext::Userset, GucFlags::empty());
     GucRegistry::define_int_guc(c"pagestage.min_builder_table_size",
         c"Size of a table from which the location auto uses a builder.", c"",
         &MIN_BUILDER_TABLE_BLOCKS, 0, i32::MAX, GucContext::Userset, GucFlags::UNIT_BLOCKS);

@@ -17,7 +17,7 @@ use crate::catalog::{Index, Instance, Obstacle, Selection};
 use crate::error::Error;
 use crate::monitor::{BuilderAccess, Observation, Plan, monitor_database};
 use crate::progress::{Stage, Workload, get_occupancy};
-use crate::records::RecordId;
+use crate::records::{Backlog, RecordId};
 use crate::report::{IndexOutcome, IndexReport, ServerReport};
 use crate::schedule::{Candidate, DatabaseLoad, Location, Pool, Start};
 
@@ -267,6 +267,7 @@ impl Database {
             };
             let is_own_work = outcome == IndexOutcome::Unfinished;
             self.queue.extend(is_own_work.then_some(Candidate {
+                missed_deadline_count: Reverse(plan.backlog.get(&index.oid).copied().unwrap_or(0)),
                 bytes: Reverse(index.bytes),
                 index: index.oid,
                 table: index.table,
@@ -395,12 +396,11 @@ impl Database {
                 report.reason = Some(error.to_string());
                 // The monitor limits the time without a connection.
                 let is_lost = matches!(error, Error::Connect { .. }) && error.is_transient();
-                entry.failure_count += u32::from(!is_lost);
-                // The server reports this if each builder has other versions than its own.
-                if matches!(&error, Error::Postgres(error) if error.code() == Some(&SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE))
-                {
-                    build.candidate.can_use_builder = false;
-                }
+                // The server reports this if each builder differs from it, or three jobs have failed.
+                let needs_job_slot = build.location == Location::Builder
+                    && matches!(&error, Error::Postgres(error) if error.code() == Some(&SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE));
+                build.candidate.can_use_builder &= !needs_job_slot;
+                entry.failure_count += u32::from(!is_lost && !needs_job_slot);
                 delay = compute_retry_delay(entry.failure_count);
                 if !error.is_transient() || entry.failure_count > self.context.options.retry_count {
                     report.outcome = IndexOutcome::Failed;
@@ -438,21 +438,41 @@ impl Database {
 
     /// Starts the last session once no build runs, and returns whether that has ended. Only a run that
     /// `is_complete` on all servers deletes its record (N3).
-    pub(super) fn poll_finish(&mut self, is_complete: bool, tasks: &mut JoinSet<()>) -> bool {
+    pub(super) fn poll_finish(
+        &mut self,
+        is_complete: bool,
+        is_at_deadline: bool,
+        tasks: &mut JoinSet<()>,
+    ) -> bool {
         match (self.status, self.instance) {
             (Status::Stopping, None) => self.status = Status::Finished,
             (Status::Stopping, Some(instance)) if self.running.is_empty() => {
                 (self.status, self.must_close_run) = (Status::Finishing, is_complete);
                 let (context, tables) = (self.context.clone(), self.dirty_tables.clone());
                 let record = self.run_record.filter(|_| is_complete);
+                let backlog = (is_complete || is_at_deadline).then(|| self.compute_backlog());
                 tasks.spawn(async move {
-                    let result = finish_database(&context, instance.database, tables, record).await;
+                    let result =
+                        finish_database(&context, instance.database, tables, record, backlog).await;
                     context.send_event(Event::Finished(result));
                 });
             }
             _ => {}
         }
         self.status == Status::Finished
+    }
+
+    /// An index that has had an attempt goes to the end, because it may not fit before any deadline.
+    fn compute_backlog(&self) -> Backlog {
+        (self.queue.iter())
+            .filter(|candidate| self.entries[&candidate.index].report.attempt_count == 0)
+            .map(|candidate| {
+                (
+                    candidate.index,
+                    candidate.missed_deadline_count.0.saturating_add(1),
+                )
+            })
+            .collect()
     }
 
     pub(super) fn into_report(self) -> ServerReport {

@@ -103,7 +103,7 @@ pub fn run_job(
     let report = runtime.block_on(async {
         let mut job = Job::start(servers, options);
         let stop_cause = job.build_indexes(is_interrupted).await;
-        job.clean_up(stop_cause.is_none()).await;
+        job.clean_up(stop_cause).await;
         job.into_report(stop_cause)
     });
     // The resolution of a host name cannot be cancelled.
@@ -219,14 +219,15 @@ impl Job {
 
     /// Cancels the running builds and removes what they leave, within the timeout (N5). A `DROP INDEX`
     /// that is still waiting then continues on its server.
-    async fn clean_up(&mut self, has_ended_by_itself: bool) {
-        let is_complete = has_ended_by_itself && !self.databases.iter().any(Database::has_failure);
+    async fn clean_up(&mut self, stop_cause: Option<JobOutcome>) {
+        let is_at_deadline = stop_cause == Some(JobOutcome::Deadline);
+        let is_complete = stop_cause.is_none() && !self.databases.iter().any(Database::has_failure);
         self.databases.iter_mut().for_each(Database::stop_work);
         let start_time = Instant::now();
         while start_time.elapsed() < self.options.cleanup_timeout {
             let mut is_finished = true;
             for database in &mut self.databases {
-                is_finished &= database.poll_finish(is_complete, &mut self.tasks);
+                is_finished &= database.poll_finish(is_complete, is_at_deadline, &mut self.tasks);
             }
             if is_finished {
                 break;

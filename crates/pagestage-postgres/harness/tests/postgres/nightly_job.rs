@@ -389,6 +389,39 @@ fn stopped_run_leaves_no_invalid_index_and_is_continued() -> Result<()> {
 }
 
 #[test]
+fn index_that_a_deadline_has_left_out_is_first_in_the_next_run() -> Result<()> {
+    let (testbed, mut session) = start_with_tables()?;
+    let mut indexes = list_indexes(&mut session, true)?;
+    session.run_statement("SELECT pg_advisory_lock(1)")?;
+    let arguments = [
+        "--jobs",
+        "1",
+        "--resume-window",
+        "1ms",
+        "--table",
+        "medium",
+        "small",
+    ];
+    let result = Job::start(
+        &testbed.server,
+        &[&arguments[..], &["--deadline", "15s"]].concat(),
+    )?
+    .wait_for_exit(5)?;
+    assert_eq!(result.list_values("attempt_count"), json!([1, 0]));
+
+    let job = Job::start(&testbed.server, &arguments)?;
+    wait_until(&mut session, &format!("count(*) = 1 FROM {GATED_BUILDS}"))?;
+    assert_eq!(
+        list_replaced_indexes(&mut session, &mut indexes)?,
+        ["small_index"]
+    );
+    session.run_statement("SELECT pg_advisory_unlock(1)")?;
+    job.wait_for_exit(0)?;
+    assert_eq!(session.count_rows("pg_largeobject_metadata")?, 0);
+    Ok(())
+}
+
+#[test]
 fn index_that_is_replaced_before_a_stop_loses_its_predecessor_later() -> Result<()> {
     let (testbed, mut session) = start_with_tables()?;
     let mut reader = testbed.connect()?;

@@ -98,6 +98,12 @@ unsafe fn dispatch_build(
                 break outcome;
             }
         };
+        if matches!(outcome, Outcome::BuildLocally)
+            && location == BuildLocation::Builder
+            && !settings::BUILDER_FALLBACK.get()
+        {
+            return Err(Error::FallbackDisabled);
+        }
         pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
         Ok(outcome)
     }

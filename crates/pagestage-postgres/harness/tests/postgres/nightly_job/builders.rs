@@ -65,3 +65,24 @@ fn server_builds_the_indexes_after_the_last_builder_is_lost() -> Result<()> {
     assert_eq!(result.list_values("attempt_count"), json!([1, 2, 2, 1, 1]));
     testbed.check_consistency()
 }
+
+#[test]
+fn index_that_the_builders_fail_to_build_waits_for_a_job_slot() -> Result<()> {
+    let testbed =
+        Testbed::start("pagestage.build_location = auto\npagestage.min_builder_table_size = 16kB")?;
+    let mut session = testbed.connect()?;
+    session.run_statement(CREATE_GATE)?;
+    create_table(&mut session, "large", 9000, None)?;
+    create_table(&mut session, "tiny", 1, Some(1))?;
+    let builder = testbed.start_builder("first", &[])?;
+    let _crash =
+        (builder.get_faults()?).arm_point("postgres.job.connected", Rule::always(Action::Kill))?;
+    session.run_statement("SELECT pg_advisory_lock(1)")?;
+    let job = Job::start(&testbed.server, &["--jobs", "1", "--retries", "0"])?;
+    job.wait_for_message("no builder has built the index")?;
+    session.run_statement("SELECT pg_advisory_unlock(1)")?;
+    let result = job.wait_for_exit(0)?;
+    assert_eq!(result.list_values("location"), json!(["local", "local"]));
+    assert_eq!(result.list_values("attempt_count"), json!([2, 1]));
+    testbed.check_consistency()
+}
