@@ -96,3 +96,9 @@ Not measured: the primary's CPU time under writes, its query latency, and the th
 
 `pagestage.build_location` was `local` until an independent test had examined builders, because a fault in them gives a wrong index without an error.
 That test found the unequal installations above. The default has been `auto` since their fix, and changes nothing until an operator starts a builder.
+
+## The size of the seeded run
+
+Ten seeded rebuilds on builders took over 4 minutes and 7.8 GB. Each job replays all WAL since the last checkpoint, and the writers added a tenth to it during each job, so a job's start grew from 1 s to 19 s.
+Checkpoints every 2 s ended that growth, but the writers still added 30 MB a second to the store. They now keep each transaction open for 400 ms.
+A primary could request a checkpoint before a job, but an immediate one would cost its queries an unmeasured amount, so it does not.

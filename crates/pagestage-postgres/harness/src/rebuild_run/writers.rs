@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use anyhow::Result;
 use postgres::error::SqlState;
@@ -29,12 +30,14 @@ pub fn repeat_until_stopped(
     Ok(())
 }
 
-/// Runs one random transaction on the rows `ids`, which no other session changes.
+/// Runs one random transaction on the rows `ids`, which no other session changes. It stays open for
+/// `end_delay` after its last change.
 pub fn run_transaction(
     server: &Server,
     session: &mut Session,
     table: &str,
     ids: &RangeInclusive<i32>,
+    end_delay: Duration,
     rng: &mut StdRng,
 ) -> Result<()> {
     let name = format!("'writer {}'", ids.start());
@@ -58,6 +61,7 @@ pub fn run_transaction(
         }
         result?;
     }
+    std::thread::sleep(end_delay);
     let outcome = if rng.random_bool(0.8) {
         "COMMIT"
     } else {
