@@ -309,7 +309,7 @@ fn run_rebuild(
             for name in STATISTICS {
                 *totals.entry(name).or_default() -= builder.get_statistic(name)?;
             }
-            builder.run_script(&rebuild.script)?;
+            run_rebuild_script(&mut builder, &rebuild.script)?;
             for name in STATISTICS {
                 *totals.entry(name).or_default() += builder.get_statistic(name)?;
             }
@@ -325,6 +325,27 @@ fn run_rebuild(
     Ok(())
 }
 
+/// PostgreSQL's rebuild of a partitioned table starts by locking each partition in turn, and takes no
+/// such lock later. It is the victim of that deadlock if the writer's only check has preceded the cycle.
+fn run_rebuild_script(session: &mut Session, script: &str) -> Result<()> {
+    let lock_wait = format!(
+        "Process {} waits for ShareLock on relation",
+        session.query_value::<i32>("SELECT pg_backend_pid()")?
+    );
+    let is_partition_deadlock = |error: &anyhow::Error| {
+        let detail = (error.downcast_ref())
+            .and_then(postgres::Error::as_db_error)
+            .and_then(|error| error.detail());
+        script.contains("regions")
+            && writers::is_deadlock(error)
+            && detail.is_some_and(|detail| detail.starts_with(&lock_wait))
+    };
+    match session.run_script(script) {
+        Err(error) if is_partition_deadlock(&error) => session.run_script(script),
+        result => result,
+    }
+}
+
 fn interrupt_rebuild(
     testbed: &Testbed,
     mut builder: Session,
@@ -337,7 +358,7 @@ fn interrupt_rebuild(
     }
     let pause = testbed.arm_point(point, Action::Pause)?;
     let script = rebuild.script.clone();
-    let thread = thread::spawn(move || builder.run_script(&script));
+    let thread = thread::spawn(move || run_rebuild_script(&mut builder, &script));
     let signal = match rebuild.fault {
         Fault::Cancel(_) => Signal::SIGINT,
         Fault::Termination(_) => Signal::SIGTERM,

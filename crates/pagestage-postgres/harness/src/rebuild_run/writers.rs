@@ -75,6 +75,6 @@ pub fn run_transaction(
     }
 }
 
-fn is_deadlock(error: &anyhow::Error) -> bool {
+pub fn is_deadlock(error: &anyhow::Error) -> bool {
     error.downcast_ref().and_then(postgres::Error::code) == Some(&SqlState::T_R_DEADLOCK_DETECTED)
 }
