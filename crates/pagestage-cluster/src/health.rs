@@ -18,6 +18,19 @@ pub struct Health {
     pub ready: bool,
     /// What a node that is not ready waits for.
     pub reason: Option<String>,
+    /// Only a database server that accepts queries has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub role: Option<ServerRole>,
+}
+
+/// What a database server is to its clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ServerRole {
+    /// It accepts writes.
+    Primary,
+    /// It accepts only reads.
+    Standby,
 }
 
 /// Requests `/health` from the monitoring listener at `address`.
@@ -30,7 +43,8 @@ pub fn fetch_metrics(address: SocketAddr) -> io::Result<String> {
     fetch_body(address, "/metrics")
 }
 
-fn fetch_body(address: SocketAddr, path: &str) -> io::Result<String> {
+/// Requests `path` from the monitoring listener at `address`. Fails unless the status is 200.
+pub fn fetch_body(address: SocketAddr, path: &str) -> io::Result<String> {
     let mut stream = TcpStream::connect_timeout(&address, REQUEST_TIMEOUT)?;
     stream.set_read_timeout(Some(REQUEST_TIMEOUT))?;
     stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;

@@ -33,7 +33,7 @@ pub use certificates::{CertificateAuthority, read_roles};
 pub use config_file::{ConfigFile, load_client_config, merge_tables};
 pub use deployment::{DeployedNode, Deployment, Host};
 pub use error::ClusterError;
-pub use health::{Health, fetch_health, fetch_metrics};
+pub use health::{Health, ServerRole, fetch_body, fetch_health, fetch_metrics};
 pub use layout::{ClusterLayout, Membership};
 pub use local::{EXIT_WRITER_ACTIVE, LocalCluster, remove_temporary_cluster};
 pub use monitoring::{METRIC_PREFIX, Monitor};

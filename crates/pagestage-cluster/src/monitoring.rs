@@ -2,7 +2,7 @@
 
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use pagestage_client::TlsCredentials;
@@ -11,8 +11,8 @@ use prometheus_client::encoding::text::{encode_eof, encode_registry};
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
-use crate::Health;
 use crate::certificate_metrics::CertificateCollector;
+use crate::{Health, ServerRole};
 
 /// The prefix of every metric's name.
 pub const METRIC_PREFIX: &str = "pagestage";
@@ -26,6 +26,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 type ReadinessCheck = Box<dyn Fn() -> Result<(), String> + Send + Sync>;
+type RoleCheck = Box<dyn Fn() -> Option<ServerRole> + Send + Sync>;
 
 /// What the endpoints report. They answer from the start of the process.
 pub struct Monitor {
@@ -36,6 +37,7 @@ pub struct Monitor {
     is_ready: Gauge,
     tls: Option<Arc<TlsCredentials>>,
     started_node: RwLock<Option<(Registry, ReadinessCheck)>>,
+    get_role: OnceLock<RoleCheck>,
 }
 
 impl Monitor {
@@ -61,6 +63,7 @@ impl Monitor {
             is_ready,
             tls,
             started_node: RwLock::default(),
+            get_role: OnceLock::new(),
         });
         let Some(address) = address else {
             return Ok(monitor);
@@ -126,6 +129,15 @@ impl Monitor {
         Self::start(address, tls, registry, Gauge::default(), "starting")
     }
 
+    /// Enables `/ready/primary` and `/ready/standby`. `get_role` returns `None` while the server accepts
+    /// no queries. Only the first call has an effect.
+    pub fn set_role_check(
+        &self,
+        get_role: impl Fn() -> Option<ServerRole> + Send + Sync + 'static,
+    ) {
+        self.get_role.get_or_init(|| Box::new(get_role));
+    }
+
     /// Connects the endpoints to the started node, in place of any earlier one.
     pub fn set_node(
         &self,
@@ -165,9 +177,15 @@ impl Monitor {
         let (method, path) = read_request(stream)?;
         let (status, content_type, body) = match (method.as_str(), path.as_str()) {
             ("GET" | "HEAD", "/metrics") => ("200 OK", METRICS_TYPE, self.encode_metrics()?),
-            ("GET" | "HEAD", "/health" | "/ready") => {
+            ("GET" | "HEAD", "/health" | "/ready" | "/ready/primary" | "/ready/standby") => {
                 let health = self.get_health();
-                let status = if health.ready || path == "/health" {
+                let is_available = match path.as_str() {
+                    "/health" => true,
+                    "/ready/primary" => health.ready && health.role == Some(ServerRole::Primary),
+                    "/ready/standby" => health.ready && health.role == Some(ServerRole::Standby),
+                    _ => health.ready,
+                };
+                let status = if is_available {
                     "200 OK"
                 } else {
                     "503 Service Unavailable"
@@ -181,7 +199,8 @@ impl Monitor {
             _ => (
                 "404 Not Found",
                 "text/plain",
-                "expected GET /metrics, /health or /ready\n".to_owned(),
+                "expected GET /metrics, /health, /ready, /ready/primary or /ready/standby\n"
+                    .to_owned(),
             ),
         };
         let response = format!(
@@ -212,6 +231,7 @@ impl Monitor {
             pid: std::process::id(),
             ready: reason.is_none(),
             reason,
+            role: self.get_role.get().and_then(|get_role| get_role()),
         }
     }
 }
@@ -323,6 +343,7 @@ mod tests {
                 is_ready: Gauge::default(),
                 tls: Some(TlsCredentials::load(&node_tls).unwrap()),
                 started_node: RwLock::default(),
+                get_role: OnceLock::new(),
             };
             let response =
                 request_health(&monitor, &issue_certificate("cluster", Role::Monitor)).unwrap();

@@ -44,10 +44,15 @@ pub enum Error {
     )]
     UnsupportedRecovery(&'static str),
     #[error(
-        "standby.signal exists, but the data directory is not that of a standby; `pagestage postgres \
-         restore --standby` creates one"
+        "standby.signal exists, but the data directory is not that of a standby or a former primary; \
+         `pagestage postgres restore --standby` creates one"
     )]
     NotStandby,
+    #[error(
+        "standby.signal exists, but this server is still the primary and has changes that the store \
+         lacks; promote another standby, or remove standby.signal"
+    )]
+    UnstoredChanges,
     #[error(
         "the data directory is that of a standby; create standby.signal, start the server, and use \
          `pg_ctl promote`"
@@ -288,6 +293,7 @@ impl Error {
             Self::ReadOnly => ERRCODE_READ_ONLY_SQL_TRANSACTION,
             Self::NotPreloaded
             | Self::NotStandby
+            | Self::UnstoredChanges
             | Self::NotPromoted
             | Self::NoCompatibleBuilder
             | Self::FallbackDisabled

@@ -45,8 +45,10 @@ pub enum Refusal {
     NoBaseCopy,
     /// The directory and the store are from different points in time.
     RunMismatch,
-    /// The directory has the signal file of a standby, but is not that of one.
+    /// The directory has the signal file of a standby, but has never been part of a run.
     NotStandby,
+    /// The directory of the current primary has that signal file, and changes that the store lacks.
+    UnstoredChanges,
     /// The directory is that of a standby, and lacks its signal file.
     NotPromoted,
     /// The store depends on WAL that the directory lacks and cannot fetch.

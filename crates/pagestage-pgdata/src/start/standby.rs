@@ -1,8 +1,16 @@
-//! The start of a standby, which continues its own WAL or refreshes its files (W4, W8, W12).
+//! The start of a standby, which continues its own WAL or refreshes its files (W4, W8, W12),
+//! and the conversion of a former primary into one (S13).
 
 use super::{ControlFile, LocalState, LocalWal, Outcome, Refusal, StateFile, StoreState};
 use crate::state_file::RunState;
-use crate::{Control, FollowedHistory, FollowedRun};
+use crate::wal_reader::includes_position;
+use crate::{Control, FollowedHistory, FollowedRun, RunId};
+
+/// No run continues it, so it marks the files of a former primary until a refresh has replaced them.
+const REJOINING_RUN: FollowedRun = FollowedRun {
+    run_id: RunId(u64::MAX),
+    min_position: u64::MAX,
+};
 
 /// What the service has leased as the base of this start.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -30,6 +38,8 @@ pub enum Stage {
 pub enum Step {
     ReportDivergence,
     WriteFile(StateFile),
+    /// Removes what a refresh keeps and only a primary has.
+    RemovePrimaryFiles,
     /// Fetches the WAL before this position from the states that the delay's lease keeps.
     FetchReclaimedWal(u64),
     /// Finds out whether the store, whose WAL starts at this position, has the last local record.
@@ -73,7 +83,8 @@ pub struct StandbyState {
 
 /// Precedes the lease, without which there is no [`StoreState`].
 pub fn check_directory(run: &RunState) -> Result<(), Refusal> {
-    run.is_standby.then_some(()).ok_or(Refusal::NotStandby)
+    let has_run = run.is_standby || run.run_id != RunId::default();
+    has_run.then_some(()).ok_or(Refusal::NotStandby)
 }
 
 impl LocalState for StandbyState {
@@ -85,6 +96,9 @@ impl LocalState for StandbyState {
         let has_other_checksums = (control.base_copy)
             .is_some_and(|copy| copy.has_checksums != self.control_file.has_checksums);
         match self.stage {
+            Stage::Leased if !self.run.is_standby || self.followed_run == Some(REJOINING_RUN) => {
+                self.add_rejoin(store, &control, steps)
+            }
             Stage::Leased => self.match_history(store, &control, steps),
             Stage::HistoryMatched if self.wal.end >= control.wal_start => {
                 steps.push(Step::CompareLastRecord(control.wal_start));
@@ -118,6 +132,51 @@ impl StandbyState {
             true => self.control_file.min_recovery_position,
             false => self.wal.last_record.end,
         }
+    }
+
+    /// Returns whether the store has all WAL of this primary, except a shutdown checkpoint.
+    fn is_wal_stored(&self, store: &StoreState) -> bool {
+        let end = match self.control_file.is_shut_down {
+            true => self.control_file.get_end_before_checkpoint(),
+            false => self.wal.last_record_end,
+        };
+        includes_position(store.wal_end, end)
+    }
+
+    fn add_rejoin(
+        &self,
+        store: &StoreState,
+        control: &Control,
+        steps: &mut Vec<Step>,
+    ) -> Outcome<Stage> {
+        if self.starting_base != StartingBase::Latest {
+            return Err(Refusal::DelayLost("it has been a primary"));
+        }
+        if store.lsn < self.run.checkpoint_lsn {
+            return Err(Refusal::RunMismatch);
+        }
+        // Until another server has taken over, a start as the primary would keep these changes.
+        if [self.run.run_id, self.run.next_run_id].contains(&control.run_id)
+            && (control.base_copy.is_none() || !self.is_wal_stored(store))
+        {
+            return Err(Refusal::UnstoredChanges);
+        }
+        let run = RunState {
+            checkpoint_lsn: store.lsn,
+            is_standby: true,
+            ..RunState::default()
+        };
+        steps.extend([
+            // A primary ignores this file, and can start until the next one is written.
+            Step::WriteFile(StateFile::FollowedRun(REJOINING_RUN)),
+            Step::WriteFile(StateFile::Run(run)),
+            Step::RemovePrimaryFiles,
+        ]);
+        let standby = Self {
+            run,
+            ..self.clone()
+        };
+        standby.add_refresh(store, control, steps)
     }
 
     fn match_history(

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use pagestage_client::StoreClient;
-use pagestage_proto::{DatabaseHistory, Lsn};
+use pagestage_proto::{DatabaseHistory, Lsn, PAGE_SIZE};
 
 use super::{Refusal, legacy};
 use crate::layout::CONTROL_RELATION;
@@ -81,6 +81,21 @@ pub struct ControlFile {
 }
 
 impl ControlFile {
+    /// Returns the end of the record before the checkpoint's, from which a page header can separate it.
+    pub(super) fn get_end_before_checkpoint(&self) -> u64 {
+        const SEGMENT_HEADER_BYTES: u64 = 40;
+        const PAGE_HEADER_BYTES: u64 = 24;
+        match self.checkpoint_position {
+            position if position % self.segment_bytes == SEGMENT_HEADER_BYTES => {
+                position - SEGMENT_HEADER_BYTES
+            }
+            position if position % PAGE_SIZE as u64 == PAGE_HEADER_BYTES => {
+                position - PAGE_HEADER_BYTES
+            }
+            position => position,
+        }
+    }
+
     /// Fails if the server would overwrite the records after its shutdown checkpoint (W9).
     pub fn check_shutdown_ends_wal(&self, wal: &LocalWal) -> Result<(), Refusal> {
         match self.is_shut_down && wal.last_record.start > self.checkpoint_position {

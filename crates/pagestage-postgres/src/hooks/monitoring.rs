@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use pagestage_client::TlsCredentials;
-use pagestage_cluster::{METRIC_PREFIX, Monitor};
+use pagestage_cluster::{METRIC_PREFIX, Monitor, ServerRole};
 use pgrx::prelude::*;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
@@ -14,6 +14,7 @@ use prometheus_client::registry::Registry;
 use crate::recovery::base_copy::verification;
 use crate::shared::node::Node;
 use crate::shared::settings;
+use crate::shared::state::{Flag, Phase};
 use crate::wal;
 
 /// The endpoints, unless they could not be started.
@@ -23,7 +24,7 @@ pub struct Endpoints(Option<Arc<Monitor>>);
 impl Endpoints {
     /// Starts threads, so signals must be blocked. A failure does not stop the server: the missing
     /// endpoint raises an alert.
-    pub fn start(node: &Node) -> Self {
+    pub fn start(node: &'static Node) -> Self {
         let start_monitor = || {
             let address = settings::get_monitoring_address().map_err(io::Error::other)?;
             let tls = (node.config.store.tls.as_ref().map(TlsCredentials::load)).transpose();
@@ -32,7 +33,7 @@ impl Endpoints {
         let monitor = start_monitor().inspect_err(|error| {
             warning!("pagestage: could not serve pagestage.monitoring_address: {error}")
         });
-        Self(monitor.ok())
+        Self((monitor.ok()).inspect(|monitor| monitor.set_role_check(move || get_role(node))))
     }
 
     /// Connects the endpoints to a started service, in place of any earlier one.
@@ -49,6 +50,15 @@ impl Endpoints {
                 verification::check_readiness()
             });
         }
+    }
+}
+
+/// A server has no role while it starts, and during a promotion.
+fn get_role(node: &Node) -> Option<ServerRole> {
+    match node.get_phase() {
+        Phase::Following if node.has_flag(Flag::HotStandbyActive) => Some(ServerRole::Standby),
+        Phase::BaseCopyStored => Some(ServerRole::Primary),
+        _ => None,
     }
 }
 

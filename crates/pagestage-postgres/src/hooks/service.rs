@@ -92,6 +92,10 @@ extern "C-unwind" fn pagestage_run_service(_argument: pg_sys::Datum) {
         reload_config_if_requested();
         let is_following = node.get_phase() == Phase::Following;
         if is_following {
+            // SAFETY: reads shared memory, in the main thread.
+            if unsafe { pg_sys::HotStandbyActive() } {
+                node.set_flag(Flag::HotStandbyActive);
+            }
             standby::feedback::update_report(&mut lag_tracker);
         }
         if wait_for_shutdown(

@@ -21,6 +21,7 @@ pub fn convert_refusal(refusal: Refusal) -> Error {
         Refusal::NoBaseCopy => pagestage_pgdata::Error::NoBaseCopy(database).into(),
         Refusal::RunMismatch => Error::RunMismatch(database),
         Refusal::NotStandby => Error::NotStandby,
+        Refusal::UnstoredChanges => Error::UnstoredChanges,
         Refusal::NotPromoted => Error::NotPromoted,
         Refusal::WalTooShort {
             wal_end,

@@ -81,6 +81,8 @@ pub enum Flag {
     TablespaceMoved,
     /// A drop could not create the file that reserves its file number.
     ReservationFailed,
+    /// The standby has begun to accept queries.
+    HotStandbyActive,
 }
 
 shared_struct! {

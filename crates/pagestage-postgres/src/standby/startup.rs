@@ -18,13 +18,14 @@ use pgrx::prelude::*;
 
 use crate::error::{Error, PathContext, Result};
 use crate::recovery::directory::{DataDirectory, convert_refusal, open_wal_files};
+use crate::recovery::startup::RUNNING_FILE;
 use crate::recovery::{redo, replay};
 use crate::shared::interrupt::handle_interrupts;
 use crate::shared::state::Phase;
 use crate::shared::store_client::{create_client, retry_on_timeout};
 use crate::shared::{control_file, node, read_only};
 use crate::standby::{delay, last_record, reset};
-use crate::storage::{disks, recovery_guard, tablespace};
+use crate::storage::{disks, recovery_guard, tablespace, unlogged};
 use crate::{ffi, wal};
 
 const BASE_COPY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -118,6 +119,7 @@ impl<'a> StandbyStart<'a> {
                 "pagestage: the store has lost WAL that the standby may have received, or no longer lists its run"
             ),
             Step::WriteFile(file) => file.write(Path::new(""))?,
+            Step::RemovePrimaryFiles => remove_primary_files()?,
             Step::FetchReclaimedWal(wal_start) => self.fetch_reclaimed_wal(wal_start)?,
             Step::CompareLastRecord(wal_start) => {
                 let (positions, control_file) =
@@ -256,6 +258,27 @@ impl<'a> StandbyStart<'a> {
 fn reset_server() -> Result<()> {
     reset::reset_server();
     Err(Error::ServiceFailed)
+}
+
+fn remove_primary_files() -> Result<()> {
+    log!("pagestage: the former primary becomes a standby");
+    pagestage_fault::hit("postgres.standby.rejoin_started");
+    for path in [RUNNING_FILE, pagestage_pgdata::CONTINUE_TIMELINE_PATH] {
+        state_file::remove_file(Path::new(path))?;
+    }
+    wal::required::write_position(0)?;
+    // The first two describe WAL that the successor may have written differently.
+    for path in [
+        "pg_wal/archive_status",
+        "pg_wal/summaries",
+        unlogged::FALLBACK_DIRECTORY,
+    ] {
+        if Path::new(path).exists() {
+            pagestage_pgdata::clear_directory(Path::new(path))?;
+            state_file::sync_directory(path)?;
+        }
+    }
+    Ok(state_file::sync_directory(state_file::DIRECTORY)?)
 }
 
 fn remove_slots() -> Result<()> {

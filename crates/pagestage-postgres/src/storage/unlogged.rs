@@ -36,7 +36,7 @@ use crate::storage::tablespace;
 
 /// The parent of the fallback directories. Each has one file per fork, named by the fork's number.
 /// The main fork's file is created last, and the relation has no storage without it.
-const FALLBACK_DIRECTORY: &str = "pagestage/unlogged";
+pub const FALLBACK_DIRECTORY: &str = "pagestage/unlogged";
 const PARTIAL_FILE_NAME: &str = "partial";
 
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);

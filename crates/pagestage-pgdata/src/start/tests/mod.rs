@@ -16,6 +16,7 @@ enum Event {
     Override,
     Start(usize, StartingBase),
     Promote(usize),
+    RequestStandby(usize),
     Restore { is_standby: bool },
 }
 
@@ -28,6 +29,7 @@ fn generate_history() -> impl Strategy<Value = Vec<(Event, usize)>> {
         1 => Just(Event::Override),
         5 => (0..12usize, base).prop_map(|(index, base)| Event::Start(index, base)),
         2 => (0..12usize).prop_map(Event::Promote),
+        1 => (0..12usize).prop_map(Event::RequestStandby),
         2 => prop::bool::weighted(0.7).prop_map(|is_standby| Event::Restore { is_standby }),
     ];
     let step_budget = prop_oneof![2 => Just(usize::MAX), 1 => 0..30usize];
@@ -43,6 +45,7 @@ fn run_event(world: &mut World, event: Event, step_budget: usize) -> Result {
         Event::Override => world.override_quarantine(),
         Event::Start(index, base) => result = world.start_server(index % directory_count, base),
         Event::Promote(index) => result = world.promote_server(index % directory_count),
+        Event::RequestStandby(index) => world.request_standby(index % directory_count),
         Event::Restore { is_standby } => result = world.restore_directory(is_standby),
     }
     world.step_budget = usize::MAX;
@@ -86,6 +89,14 @@ fn crash_at_each_step(world: &World, event: Event) -> (Result, Vec<World>) {
     }
 }
 
+/// Returns the expected result of a start of the directory `index`, which has a signal file (S13).
+fn get_standby_result(world: &World, index: usize) -> Result {
+    match world.has_unstored_wal(index) {
+        true => Err(Failure::Refused(Refusal::UnstoredChanges)),
+        false => Ok(()),
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(1000))]
 
@@ -94,9 +105,9 @@ proptest! {
         let world = create_world(history);
         let event = Event::Start(index, StartingBase::Latest);
         let (result, worlds) = crash_at_each_step(&world, event);
-        let directory = &world.directories[index % world.directories.len()];
-        if directory.has_signal_file && result != Err(Failure::Inapplicable) {
-            prop_assert_eq!(result, Ok(()));
+        let index = index % world.directories.len();
+        if world.directories[index].has_signal_file && result != Err(Failure::Inapplicable) {
+            prop_assert_eq!(result, get_standby_result(&world, index));
         }
         for mut world in worlds {
             prop_assert_eq!(run_event(&mut world, event, usize::MAX), result);
@@ -110,7 +121,7 @@ proptest! {
         let index = index % world.directories.len();
         let (result, worlds) = crash_at_each_step(&world, Event::Promote(index));
         if world.directories[index].has_signal_file && result != Err(Failure::Inapplicable) {
-            prop_assert_eq!(result, Ok(()));
+            prop_assert_eq!(result, get_standby_result(&world, index));
         }
         for mut next in worlds.into_iter().filter(|_| result.is_ok()) {
             if next.store.control.run_id != world.store.control.run_id {
@@ -185,4 +196,37 @@ fn standby_with_a_lost_commit_is_refreshed_unless_it_is_delayed() {
     );
     world.start_server(1, StartingBase::Latest).unwrap();
     assert_eq!(world.refresh_count, 1);
+}
+
+#[test]
+fn primary_with_an_unstored_commit_rejoins_only_after_a_promotion() {
+    let mut world = World::new();
+    world.restore_directory(true).unwrap();
+    world.commit(false);
+    world.request_standby(0);
+    assert_eq!(
+        world.start_server(0, StartingBase::Latest),
+        Err(Failure::Refused(Refusal::UnstoredChanges))
+    );
+    world.promote_server(1).unwrap();
+    world.commit(true);
+    let (result, worlds) = crash_at_each_step(&world, Event::Start(0, StartingBase::Latest));
+    assert_eq!(result, Ok(()));
+    for mut next in worlds {
+        next.promote_server(0).unwrap();
+        assert!(next.store.wal.starts_with(&world.store.wal));
+    }
+}
+
+#[test]
+fn page_header_before_a_checkpoint_is_no_record() {
+    let segment_bytes = 1 << 20;
+    for (checkpoint_position, expected) in [(40, 0), (8192 + 24, 8192), (8192 + 40, 8192 + 40)] {
+        let file = super::ControlFile {
+            checkpoint_position: segment_bytes + checkpoint_position,
+            segment_bytes,
+            ..Default::default()
+        };
+        assert_eq!(file.get_end_before_checkpoint(), segment_bytes + expected);
+    }
 }

@@ -430,8 +430,8 @@ impl World {
                 }
                 RemoveSignalFile => directory.has_signal_file = false,
                 ResetAfterBaseCopy => unreachable!("the store has a base copy"),
-                ReportDivergence | CompareLastRecord(_) | CheckLocalFiles | AcceptDirectories
-                | CheckNewLocations | RemoveSlots | Reset => {}
+                ReportDivergence | RemovePrimaryFiles | CompareLastRecord(_) | CheckLocalFiles
+                | AcceptDirectories | CheckNewLocations | RemoveSlots | Reset => {}
             }
             Ok(())
         };
@@ -442,6 +442,20 @@ impl World {
             |directory, _, stage| gather_state(directory, stage),
             execute_step,
         )
+    }
+
+    /// Stops the server of the directory `index`, and creates its signal file.
+    pub fn request_standby(&mut self, index: usize) {
+        self.primary.take_if(|primary| *primary == index);
+        self.directories[index].has_signal_file = true;
+    }
+
+    /// Returns whether the directory `index` is of the store's run, and has records that the store lacks.
+    pub fn has_unstored_wal(&self, index: usize) -> bool {
+        let Directory { run, wal, .. } = &self.directories[index];
+        [run.run_id, run.next_run_id].contains(&self.store.control.run_id)
+            && !run.is_standby
+            && !self.store.wal.starts_with(wal)
     }
 
     /// Starts the server, and promotes it if it is a standby.

@@ -36,11 +36,10 @@ fn second_tablespace_is_refused() -> Result<()> {
 }
 
 #[test]
-fn standby_signal_and_archive_recovery_are_refused_on_a_primary() -> Result<()> {
+fn archive_recovery_is_refused_on_a_primary() -> Result<()> {
     let (mut testbed, _) = start_with_items("")?;
     testbed.server.stop()?;
     for (name, expected) in [
-        ("standby.signal", "is not that of a standby"),
         (
             "recovery.signal",
             "\"recovery.signal\" requests archive recovery",

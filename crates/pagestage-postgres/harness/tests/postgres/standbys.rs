@@ -8,6 +8,7 @@ mod feedback;
 mod inspection;
 mod late_snapshots;
 mod old_snapshots;
+mod rejoins;
 mod resets;
 
 use std::fs;
