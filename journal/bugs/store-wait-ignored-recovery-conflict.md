@@ -9,7 +9,7 @@ with the conflict's SQLSTATE, because an exit would not unwind the extension's f
 
 **Test.** The scenario `blocked-read-ignores-recovery-conflict`.
 
-**Open.** The same review found that replay still waits if a record changes the page that the blocked backend is reading (`blocked-read-stalls-replay-of-same-page`). The startup process then waits for that buffer's I/O,
-which signals no conflict. It takes a fault that blocks both the backend's connections and new ones, but not the WAL's. No fix was tried.
+**Second bug.** The same review found that replay still waited if a record changes the page that the blocked backend is reading (`blocked-read-stalls-replay-of-same-page`). The startup process then waits for that buffer's I/O,
+which signals no conflict. It takes a fault that blocks both the backend's connections and new ones, but not the WAL's. After each second of that wait, the startup process now raises the conflict of a buffer pin once the delay has passed. The second keeps ordinary reads from being cancelled on a standby that lags.
 
 **Cost.** One more flag in each interrupt check.

@@ -68,7 +68,6 @@ def test_blocked_read_ignores_recovery_conflict(testbed, small_log_cluster, is_c
         check_conflict(table)
 
 
-@pytest.mark.known_issue
 def test_blocked_read_stalls_replay_of_same_page(testbed, small_log_cluster, is_control):
     """A backend's read of a page is blocked. The primary updates that page and truncates the table. Replay must cancel
     the query after max_standby_streaming_delay. The control updates another page.
