@@ -74,6 +74,7 @@ so `git grep -l WORD journal/bugs` finds the reports on a subject. [Known issues
 - [Stamps, and verified base copies](bugs/base-copy-trusted-local-files.md)
 - [Standbys on shared pages](standbys.md)
 - [A standby's feedback through the store](standby-feedback.md)
+- [A former primary's rejoin, and Patroni](rejoin-and-patroni.md)
 - [Base backups, and staged moves of indexes](physical-backups.md)
 - [Continuous backups, and restores to any point in time](continuous-backups.md)
 - [Restores that succeeded with a wrong state, and an agent without a repository](bugs/backup-targets-gave-wrong-states.md)

@@ -115,3 +115,18 @@ add_test_programs() {
         ln --symbolic --force "$cache_directory/$name" "${build_directory:?}"
     done
 }
+
+list_patroni_requirements() { grep -E '^(patroni|psycopg)\b' "${repository:?}/.ci/requirements.txt"; }
+
+# Patroni gets its own Python, like Barman.
+install_patroni() {
+    create_test_environment patroni python=3.13 pip etcd=3.4
+    "$cache_directory/patroni/bin/pip" install --requirement <(list_patroni_requirements)
+}
+
+# The scenarios of automatic failover need it. It follows build_all.
+add_patroni() {
+    run_step "$cache_directory" install_patroni "$(declare -f install_patroni && list_patroni_requirements)" \
+        "Installing Patroni and etcd"
+    ln --symbolic --force "$cache_directory/patroni" "${build_directory:?}"
+}

@@ -60,6 +60,7 @@ fn servers_exchange_their_roles_twice() -> Result<()> {
     testbed.server.kill_and_restart()?;
     testbed.check_consistency()?;
     other.stop()?;
+    renew_base_copy(&mut testbed.connect()?)?;
     testbed.destroy_and_restore()?;
     assert_eq!(list_notes(&mut testbed.connect()?)?, [1, 2, 3]);
     Ok(())
