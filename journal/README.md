@@ -46,6 +46,7 @@ so `git grep -l WORD journal/bugs` finds the reports on a subject. [Known issues
 - [Rewriting cold pages as extents](cold-pages.md)
 - [The fixed cost of a commit](commit-path.md)
 - [Drops on a full store](full-store.md)
+- [Reserving space before accepting work](space-reservations.md)
 - [Reader leases](reader-leases.md)
 - [Running a cluster on one machine](local-cluster.md)
 

@@ -1,5 +1,7 @@
 # Drops on a full store
 
+[Reservations](space-reservations.md) have since replaced the budgets that this entry describes.
+
 ## Problem
 
 Below `replication.min_free_space` the store refuses page images. A writer's log is acknowledged as a

@@ -1,6 +1,6 @@
 # A base copy at the start fills the store, and the primary accepts no connection
 
-**Found by** an independent test by a model. **Open.**
+**Found by** an independent test by a model.
 
 **Symptom.** The store is healthy, but has less space above `replication.min_free_space` than a base copy needs. After an upgrade, or a restore with a tablespace mapping,
 the primary stays at "the database system is starting up", without a warning. It cannot drop a relation, and a fast shutdown waits too. An immediate one empties the unlogged tables.
@@ -16,4 +16,4 @@ after a tablespace's move, a lowered recovery setting, `pg_resetwal` or `pg_chec
 - Abandoning the copy on a full store. That needs a cancellable write of the node's log, and the removal of pages that already wait in it ahead of all commits.
 - Refusing the start. The copy's compressed size is unknown in advance, and a restore has already fenced the previous primary.
 
-**Test.** The scenario `base-copy-fills-store-at-start` is expected to fail.
+**Later.** [Reservations](../space-reservations.md) have fixed what this entry leaves open. The test is `base_copy_fills_store_at_start`.

@@ -1,4 +1,4 @@
-# Two replicas at their extent limit abort a logged build (open)
+# Two replicas at their extent limit abort a logged build
 
 **Found by** an independent test by a model. Two of a database's three replicas were at `bulk.quota`, in a store of six nodes. A `fenced` import failed after
 `upload.store_full_timeout`, and a streamed one committed. No data is lost.
@@ -14,4 +14,4 @@ Placement moves replicas only below `replication.min_free_space`.
 
 A fix probably has to move replicas away from nodes at their extent limit.
 
-**Test.** The scenario `extent-quota-aborts-logged-build` is expected to fail.
+**Later.** [Reservations](../space-reservations.md) have fixed what this entry leaves open. The test is `extent_quota_aborts_logged_build`.

@@ -16,3 +16,5 @@
 test by a model showed that each admission unblocked a waiting bulk load, which spent the budget. The statement did not complete, and a later `DROP TABLE`
 then waited too. Dropping the relations before the checkpoints was rejected.
 With their buffers discarded first, a running checkpoint would skip pages that redo needs. With them kept, other sessions' evictions would fail.
+
+**Later.** [Reservations](../space-reservations.md) have fixed what this entry leaves open. The test is `full_store_blocks_database_drop`.

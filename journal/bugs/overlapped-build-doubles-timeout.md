@@ -6,4 +6,4 @@
 
 **Open.** No fix was built. Returning the early pass's error would abort builds that fit once the final pass has deleted their obsolete extents. A fix must instead interrupt that pass.
 
-**Test.** `known_issue_overlapped_build_doubles_its_timeout`.
+**Later.** [Reservations](../space-reservations.md) have fixed what this entry leaves open. The test is `an_overlapped_build_waits_for_a_full_store_only_once`.

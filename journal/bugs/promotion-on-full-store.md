@@ -16,3 +16,5 @@ the promotion also waits for the pages of its overlay.
 
 **Open.** A store that fills between the check and the control page still stalls the promotion until it has space. A [restore](restore-on-full-store.md) has the same interval;
 the scenario `store-fills-after-restore-fence` reproduces only that one.
+
+**Later.** [Reservations](../space-reservations.md) have fixed what this entry leaves open. The test is `server_restarts_is_restored_and_fails_over`.

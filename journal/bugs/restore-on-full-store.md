@@ -13,3 +13,5 @@ Admitting the control page was rejected: the restored server could not complete 
 
 **Open.** A store that fills between the check and the control page still fails the restore, and the fenced primary cannot complete its start (`store-fills-after-restore-fence`).
 The fenced primary writes nothing, so that takes another database or program on the same disks. No fix was implemented: a second check cannot undo the fence, and either server would need to recover on a full store.
+
+**Later.** [Reservations](../space-reservations.md) have fixed what this entry leaves open. The test is `store_fills_after_restore_fence`.

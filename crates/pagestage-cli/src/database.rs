@@ -16,6 +16,17 @@ pub enum DatabaseCommand {
         #[command(flatten)]
         cluster: ClusterDirectory,
     },
+    /// Limit the size of a database; it takes effect within a second
+    SetQuota {
+        #[command(flatten)]
+        cluster: ClusterDirectory,
+        /// The database to limit
+        #[arg(long, value_name = "NUMBER")]
+        database: DatabaseId,
+        /// The SIZE in `database list` at which growth fails, such as 2TiB, or "none"
+        #[arg(value_name = "SIZE", value_parser = parse_quota)]
+        quota: Quota,
+    },
     /// Delete a database and all its data; it must have no running writer
     Drop {
         #[command(flatten)]
@@ -26,6 +37,21 @@ pub enum DatabaseCommand {
     },
 }
 
+/// `None` is no limit.
+#[derive(Clone, Copy)]
+pub struct Quota(Option<u64>);
+
+fn parse_quota(text: &str) -> Result<Quota, String> {
+    match text {
+        "none" => Ok(Quota(None)),
+        _ => text.parse().map(|size: ByteSize| Quota(Some(size.0))),
+    }
+}
+
+fn format_quota(quota_bytes: Option<u64>) -> String {
+    quota_bytes.map_or("none".to_owned(), |bytes| ByteSize(bytes).to_string())
+}
+
 /// A drop has found a running writer.
 #[derive(Debug, thiserror::Error)]
 #[error("database {0} has a running writer; stop its server or compute node first")]
@@ -34,6 +60,11 @@ pub struct WriterRunning(DatabaseId);
 pub fn run_command(command: DatabaseCommand) -> Result<Report> {
     match command {
         DatabaseCommand::List { cluster } => list_databases(&cluster),
+        DatabaseCommand::SetQuota {
+            cluster,
+            database,
+            quota,
+        } => set_quota(&cluster, database, quota),
         DatabaseCommand::Drop { cluster, database } => drop_database(&cluster, database),
     }
 }
@@ -59,6 +90,8 @@ fn list_databases(cluster: &ClusterDirectory) -> Result<Report> {
         "WRITER",
         "READERS",
         "NODES",
+        "QUOTA",
+        "SPACE",
     ];
     let rows = databases
         .iter()
@@ -75,7 +108,7 @@ fn list_databases(cluster: &ClusterDirectory) -> Result<Report> {
     })
 }
 
-fn format_row(status: &DatabaseStatus, replicas: &[StoreNodeId]) -> [String; 7] {
+fn format_row(status: &DatabaseStatus, replicas: &[StoreNodeId]) -> [String; 9] {
     [
         status.database.to_string(),
         status.relation_count.to_string(),
@@ -88,6 +121,8 @@ fn format_row(status: &DatabaseStatus, replicas: &[StoreNodeId]) -> [String; 7] 
         },
         status.reader_lease_count.to_string(),
         Vec::from_iter(replicas.iter().map(StoreNodeId::to_string)).join(","),
+        format_quota(status.space_limits.quota_bytes),
+        status.space_state.to_string(),
     ]
 }
 
@@ -97,6 +132,9 @@ fn format_object(status: &DatabaseStatus, replicas: &[StoreNodeId]) -> Value {
         "relation_count": status.relation_count,
         "total_bytes": convert_pages_to_bytes(status.page_count).0,
         "stored_bytes": status.stored_bytes,
+        "quota_bytes": status.space_limits.quota_bytes,
+        "reserved_bytes": status.space_limits.reserved_bytes,
+        "space": status.space_state,
         "last_lsn": status.last_lsn,
         "epoch": status.epoch,
         // Many JSON parsers would round the number.
@@ -105,6 +143,21 @@ fn format_object(status: &DatabaseStatus, replicas: &[StoreNodeId]) -> Value {
         "replicas": replicas,
         "dropping": status.is_sealed,
     })
+}
+
+fn set_quota(
+    cluster: &ClusterDirectory,
+    database: DatabaseId,
+    Quota(quota_bytes): Quota,
+) -> Result<Report> {
+    cluster.create_client()?.set_quota(database, quota_bytes)?;
+    Ok(Report::new(
+        format!(
+            "The quota of database {database} is {}",
+            format_quota(quota_bytes)
+        ),
+        json!({"database": database, "quota_bytes": quota_bytes}),
+    ))
 }
 
 fn drop_database(cluster: &ClusterDirectory, database: DatabaseId) -> Result<Report> {

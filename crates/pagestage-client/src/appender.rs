@@ -1,16 +1,16 @@
 //! Pipelined, idempotent appends to a database's log (R1).
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use pagestage_proto::{
-    AppendRequest, AppendResponse, Backlog, Codec, DatabaseId, Lsn, MAX_APPEND_BYTES, Record,
-    RelationId, Request, StoreError, StoreNodeId, WriterEpoch,
+    AppendRequest, AppendResponse, Codec, DatabaseId, Lsn, MAX_APPEND_BYTES, Record, StoreError,
+    StoreNodeId, WriterEpoch,
 };
 use pagestage_transport::{Channel, Connection, Refusal, TransportError, Waker, wait_readable};
 
 use crate::log_compression::LogCompressor;
-use crate::{ClientError, Route, StoreClient, SubmittedLog};
+use crate::{ClientError, StoreClient, SubmittedLog};
 
 /// Silence after which the appender first checks whether the leader has changed. The check costs a
 /// healthy leader one linearizable read, and otherwise returns as soon as there is a successor.
@@ -47,7 +47,6 @@ pub struct LogAppender {
     /// The current connection has made a record durable.
     has_acknowledgement: bool,
     is_store_full: bool,
-    admission_lsn: Lsn,
     reconnect_timeout: Duration,
     last_progress_time: Instant,
     next_leader_check_time: Instant,
@@ -70,7 +69,6 @@ impl LogAppender {
             leader: None,
             has_acknowledgement: false,
             is_store_full: false,
-            admission_lsn: Lsn(0),
             reconnect_timeout: MIN_RECONNECT_TIMEOUT,
             last_progress_time: Instant::now(),
             next_leader_check_time: Instant::now(),
@@ -107,15 +105,10 @@ impl LogAppender {
         self.in_flight.len()
     }
 
-    /// Returns whether the store has refused pages since its last acknowledgement. The caller should
-    /// then submit all its records, because a later drop or abort can get those pages accepted.
+    /// Returns whether the store has refused pages since its last acknowledgement, as a full one does
+    /// for a database without a reservation (Q2).
     pub fn is_store_full(&self) -> bool {
         self.is_store_full
-    }
-
-    /// Asks a full store to accept the records up to `lsn`, because a drop waits for them.
-    pub fn set_admission_lsn(&mut self, lsn: Lsn) {
-        self.admission_lsn = lsn;
     }
 
     /// Compresses the images of `records`, gives the records the next LSNs, starts to send them
@@ -246,67 +239,6 @@ impl LogAppender {
         self.disconnect_leader();
         self.is_store_full = true;
         self.next_leader_check_time += FULL_STORE_DELAY;
-        let unstored_builds = self.list_unstored_builds();
-        let frees_space = |record: &Record| match record {
-            Record::DropRelation { .. } => true,
-            Record::AbortBuild { relation, .. } => !unstored_builds.contains(relation),
-            _ => false,
-        };
-        let last_indexes = [
-            (self.in_flight.iter())
-                .rposition(|batch| batch.request.records.iter().any(frees_space)),
-            (self.in_flight.iter()).rposition(|batch| batch.request.start.lsn < self.admission_lsn),
-        ];
-        for last_index in last_indexes.into_iter().flatten() {
-            let backlog = self.describe_backlog(last_index);
-            // The next append shows the outcome.
-            let result = self.client.send_request(
-                Route::Leader(self.database),
-                &Request::AdmitBacklog(backlog),
-            );
-            tracing::debug!(database = %self.database, ?result, "asked a full store to admit the backlog");
-            if result.is_ok() {
-                break;
-            }
-        }
-    }
-
-    /// Returns the builds whose first record is unacknowledged. Their aborts free no space.
-    fn list_unstored_builds(&self) -> HashSet<RelationId> {
-        (self.in_flight.iter())
-            .flat_map(|batch| &batch.request.records)
-            .filter_map(|record| match record {
-                Record::BeginBuild { relation } => Some(*relation),
-                _ => None,
-            })
-            .collect()
-    }
-
-    /// Describes the unacknowledged batches up to `last_index`.
-    fn describe_backlog(&self, last_index: usize) -> Backlog {
-        let unstored_builds = self.list_unstored_builds();
-        let mut backlog = Backlog {
-            database: self.database,
-            epoch: self.log.get_writer().epoch,
-            last_lsn: self.in_flight[last_index].last_lsn,
-            page_count: 0,
-            dropped_relations: Vec::new(),
-            has_abort: false,
-        };
-        for record in self
-            .in_flight
-            .range(..=last_index)
-            .flat_map(|batch| &batch.request.records)
-        {
-            match record {
-                Record::DropRelation { relation } => backlog.dropped_relations.push(*relation),
-                Record::AbortBuild { relation, .. } => {
-                    backlog.has_abort |= !unstored_builds.contains(relation)
-                }
-                _ => backlog.page_count += record.count_pages() as u64,
-            }
-        }
-        backlog
     }
 
     fn acknowledge_lsn(&mut self, lsn: Lsn) {

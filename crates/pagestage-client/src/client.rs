@@ -10,6 +10,7 @@ use pagestage_proto::{
 };
 use pagestage_transport::{Connector, NameResolver};
 
+use crate::LeaseRenewal;
 use crate::call::{Call, InterruptCheck};
 use crate::extent_cache::ExtentCache;
 use crate::pool::ConnectionPool;
@@ -192,15 +193,15 @@ impl StoreClient {
         self.pool.routing.leaders.insert(database, leader);
     }
 
-    /// Renews the writer's lease, reports `builds`, and returns the end of the log and pending
-    /// operator controls. A node that answers reads uses [`crate::SubmittedLog::renew_read_lease`].
+    /// Renews the writer's lease, reports `builds`, and returns the end of the log and the
+    /// store's instructions. A node that answers reads uses [`crate::SubmittedLog::renew_read_lease`].
     pub fn send_heartbeat(
         &mut self,
         writer: WriterEpoch,
         builds: Vec<BuildProgress>,
-    ) -> Result<(LogPosition, Vec<(BuildId, BuildControl)>), ClientError> {
+    ) -> Result<(LogPosition, LeaseRenewal), ClientError> {
         let request = Request::Heartbeat { writer, builds };
-        call_expecting!(self, Route::Leader(writer.database), request, Response::LeaseRenewed { log_end, controls } => (log_end, controls))
+        call_expecting!(self, Route::Leader(writer.database), request, Response::LeaseRenewed { log_end, controls, space } => (log_end, LeaseRenewal { controls, space }))
     }
 
     /// Has the store keep `histories` with the outcomes of those builds of `database`.

@@ -1,8 +1,8 @@
-//! The status and the drop of a whole database (R16).
+//! The status, the space limits and the drop of a whole database (Q1, Q5, R16).
 
 use std::time::{Duration, Instant};
 
-use pagestage_proto::{DatabaseId, DatabaseStatus, Request, Response, StoreError};
+use pagestage_proto::{DatabaseId, DatabaseStatus, Request, Response, StoreError, WriterEpoch};
 
 use crate::{ClientError, Route, StoreClient};
 
@@ -23,6 +23,35 @@ impl StoreClient {
             Err(ClientError::Store(StoreError::DatabaseNotFound(_))) => Ok(None),
             Err(error) => Err(error),
         }
+    }
+
+    /// Has each replica's node keep `reserved_bytes` free for the database. Its log then accepts
+    /// pages on a full store, so the writer must follow the [`pagestage_proto::SpaceGrant`]s (Q2).
+    pub fn reserve_space(
+        &mut self,
+        writer: WriterEpoch,
+        reserved_bytes: u64,
+    ) -> Result<(), ClientError> {
+        let request = Request::ReserveSpace {
+            writer,
+            reserved_bytes,
+        };
+        self.send_request(Route::Leader(writer.database), &request)
+            .map(drop)
+    }
+
+    /// Sets the database's quota, or removes it. The writer learns of it with its next heartbeat.
+    pub fn set_quota(
+        &mut self,
+        database: DatabaseId,
+        quota_bytes: Option<u64>,
+    ) -> Result<(), ClientError> {
+        let request = Request::SetQuota {
+            database,
+            quota_bytes,
+        };
+        self.send_request(Route::Leader(database), &request)
+            .map(drop)
     }
 
     /// Deletes the database of `status`, unless a writer has attached since that was read.

@@ -34,4 +34,4 @@ pub use pagestage_transport::{
 pub use pool::MAX_PREFETCH_COUNT;
 pub use reader_lease::LeaseKeeper;
 pub use routing::Route;
-pub use submitted_log::SubmittedLog;
+pub use submitted_log::{LeaseRenewal, SubmittedLog};

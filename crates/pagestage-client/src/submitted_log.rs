@@ -7,11 +7,20 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use pagestage_proto::{
-    BuildControl, BuildId, BuildProgress, LogPosition, Lsn, Record, StoreError, WriterEpoch,
+    BuildControl, BuildId, BuildProgress, LogPosition, Lsn, Record, SpaceGrant, StoreError,
+    WriterEpoch,
 };
 use parking_lot::Mutex;
 
 use crate::{ClientError, StoreClient};
+
+/// The store's instructions in the answer to a heartbeat.
+#[derive(Debug, Clone, PartialEq)]
+pub struct LeaseRenewal {
+    /// The pending controls of operators.
+    pub controls: Vec<(BuildId, BuildControl)>,
+    pub space: SpaceGrant,
+}
 
 /// The positions of a [`crate::LogAppender`], shared with the thread that sends heartbeats.
 #[derive(Clone)]
@@ -49,22 +58,22 @@ impl SubmittedLog {
         }
     }
 
-    /// Sends a heartbeat, and returns the operator's controls. Only its success grants the read
+    /// Sends a heartbeat, and returns the store's instructions. Only its success grants the read
     /// lease. It fails with [`ClientError::LogLost`] if the store's log lacks a record that was
     /// acknowledged, or has one that was not submitted.
     pub fn renew_read_lease(
         &self,
         client: &mut StoreClient,
         builds: Vec<BuildProgress>,
-    ) -> Result<Vec<(BuildId, BuildControl)>, ClientError> {
+    ) -> Result<LeaseRenewal, ClientError> {
         // An acknowledgement that arrives later can be newer than the answer.
         let durable_lsn = self.state.lock().durable.lsn;
-        let (log_end, controls) = match client.send_heartbeat(self.writer, builds) {
+        let (log_end, renewal) = match client.send_heartbeat(self.writer, builds) {
             Err(ClientError::Store(error)) => return Err(self.convert_error(error)),
             result => result?,
         };
         self.check_position(log_end, durable_lsn)?;
-        Ok(controls)
+        Ok(renewal)
     }
 
     /// Lets the next writer start at once. The node must have stopped answering. After
@@ -76,7 +85,8 @@ impl SubmittedLog {
         client.release_read_lease(self.writer)
     }
 
-    pub(crate) fn get_writer(&self) -> WriterEpoch {
+    /// Returns the epoch whose log this is.
+    pub fn get_writer(&self) -> WriterEpoch {
         self.writer
     }
 

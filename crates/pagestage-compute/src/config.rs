@@ -95,6 +95,7 @@ impl ComputeConfig {
             pacing: self.pacing,
             log: self.log.clone(),
             host_checks_read_lease: false,
+            host_reservation: None,
         }
     }
 

@@ -347,6 +347,8 @@ fn get_manager_sql_state(error: &pagestage::Error) -> PgSqlErrorCode {
             ..
         } => ERRCODE_QUERY_CANCELED,
         QuotaExceeded { .. }
+        | DatabaseQuotaExceeded
+        | Store(pagestage_proto::StoreError::StoreFull)
         | StagingFull { .. }
         | BuildAborted {
             reason: AbortReason::StagingFull | AbortReason::StoreFull,

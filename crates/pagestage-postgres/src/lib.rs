@@ -113,6 +113,7 @@ pub extern "C-unwind" fn _PG_init() {
     settings::raise_wal_level();
     settings::raise_io_concurrency();
     admission::install_hook();
+    hooks::statement_space::install_hooks();
     read_lease::install_hook();
     shared_memory::install_hooks();
     build::install_hooks();

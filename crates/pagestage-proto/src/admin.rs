@@ -72,7 +72,7 @@ pub struct NodeStatus {
     pub is_drained: bool,
     /// The node refuses page images for lack of disk space.
     pub is_full: bool,
-    /// The databases of its replicas whose log refuses pages for lack of space.
+    /// The databases of its replicas whose log refuses pages: they are full and have no reservation.
     pub full_databases: Vec<DatabaseId>,
     pub disk_total_bytes: u64,
     pub disk_available_bytes: u64,

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DatabaseId, Epoch, Generation, Lsn, WriterId};
+use crate::{DatabaseId, Epoch, Generation, Lsn, SpaceLimits, SpaceState, WriterId};
 
 /// What the leader of a database knows about it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +17,8 @@ pub struct DatabaseStatus {
     pub page_count: u64,
     /// The size of one copy of the logged pages and the extents, with their retained history.
     pub stored_bytes: u64,
+    pub space_limits: SpaceLimits,
+    pub space_state: SpaceState,
     pub reader_lease_count: u64,
     /// The writer whose lease is live.
     pub writer: Option<LiveWriter>,

@@ -23,6 +23,7 @@ mod page;
 mod reader_lease;
 mod record;
 mod request;
+mod space;
 mod zone;
 
 pub use build::*;
@@ -39,6 +40,7 @@ pub use page::*;
 pub use reader_lease::*;
 pub use record::*;
 pub use request::*;
+pub use space::*;
 pub use zone::*;
 
 /// Version of the wire protocol, exchanged when a connection opens.

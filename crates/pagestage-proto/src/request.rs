@@ -17,7 +17,8 @@ use crate::{
     ChangeCursor, DatabaseHistory, DatabaseId, DatabaseStatus, Digest, Epoch, ExtentDescriptor,
     ExtentId, Fork, ForkSizes, Generation, HistoryId, JobRequest, JobResponse, LogIdentity,
     LogPosition, Lsn, Manifest, PageImage, ReaderLease, ReaderLeaseTerms, ReaderReport, RelationId,
-    RelationNumber, StoreError, StoreNodeId, Visibility, WriterEpoch, WriterId, WrittenPage,
+    RelationNumber, SpaceGrant, StoreError, StoreNodeId, Visibility, WriterEpoch, WriterId,
+    WrittenPage,
 };
 
 /// Most blocks in one read request.
@@ -162,18 +163,6 @@ pub struct ClusterMap {
     pub silent_nodes: Vec<StoreNodeId>,
 }
 
-/// A writer's unacknowledged records, up to its last one that frees space or that a drop waits for.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Backlog {
-    pub database: DatabaseId,
-    pub epoch: Epoch,
-    pub last_lsn: Lsn,
-    /// Page images in these records.
-    pub page_count: u64,
-    pub dropped_relations: Vec<RelationId>,
-    pub has_abort: bool,
-}
-
 /// A request on the foreground channel. Unless noted, the database's leader answers.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Request {
@@ -243,9 +232,16 @@ pub enum Request {
         fork: Fork,
         block: BlockNumber,
     },
-    /// Asks a full store to accept a backlog's pages (R5); answers [`Response::Done`], or
-    /// [`StoreError::StoreFull`] if the backlog frees too little or is too large.
-    AdmitBacklog(Backlog),
+    /// Replaces the database's reservation, which outlasts the epoch (Q1); answers [`Response::Done`].
+    ReserveSpace {
+        writer: WriterEpoch,
+        reserved_bytes: u64,
+    },
+    /// Sets or removes the database's quota (Q5); answers [`Response::Done`].
+    SetQuota {
+        database: DatabaseId,
+        quota_bytes: Option<u64>,
+    },
     /// Sets whether the later reads of this connection are background work (R6); answers
     /// [`Response::Done`]. Their responses can follow any number of [`Response::InProgress`].
     SetReadPacing(bool),
@@ -342,6 +338,7 @@ pub enum Response {
     LeaseRenewed {
         log_end: LogPosition,
         controls: Vec<(BuildId, BuildControl)>,
+        space: SpaceGrant,
     },
     Pages {
         lsn: Lsn,

@@ -77,7 +77,7 @@ fn get_foreground_permission(request: &Request) -> Permission {
         | Request::ReadWrittenPages { database, .. } => ReadPrivate(*database),
         Request::ListLastChanges { range, .. } => ReadPrivate(range.database),
         Request::PrepareBuild { build, .. } => Write(build.database),
-        Request::AdmitBacklog(backlog) => Write(backlog.database),
+        Request::ReserveSpace { writer, .. } => Write(writer.database),
         Request::ControlBuild { build, .. } => ControlBuilds(build.database),
         Request::ReadPages { range, at } => match includes_provisional(*at) {
             true => get_provisional_permission(range.database, range.relation.number),
@@ -114,7 +114,7 @@ fn get_foreground_permission(request: &Request) -> Permission {
             JobRequest::Poll { .. } | JobRequest::UpdateAsBuilder { .. } => RunJobs(*database),
             JobRequest::CheckAssignment { .. } => Replicate,
         },
-        Request::DropDatabase { .. } => Administer,
+        Request::DropDatabase { .. } | Request::SetQuota { .. } => Administer,
         Request::Admin(request) => match request {
             AdminRequest::GetNodeStatus | AdminRequest::GetCurrentClusterMap => ReadStatus,
             AdminRequest::AddNode(_)

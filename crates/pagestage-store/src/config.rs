@@ -93,7 +93,7 @@ pub struct ReplicationConfig {
     /// Preallocated disk space that is released when a log write finds the disk full, so that
     /// aborts and drops can still be logged (R5).
     pub disk_reserve: ByteSize,
-    /// Appends with page images are refused while the leader has less free disk space than this.
+    /// Growth fails below this much free disk space, or below twice the databases' reservations (Q3).
     pub min_free_space: ByteSize,
 }
 

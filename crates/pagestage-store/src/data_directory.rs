@@ -4,15 +4,18 @@ use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, UNIX_EPOCH};
 
 use pagestage_proto::DatabaseId;
 use pagestage_proto::admin::GroupId;
 use pagestage_scheduler::Scheduler;
+use parking_lot::RwLock;
 
 use crate::database::SharedSpace;
 use crate::disk::{IDENTITY_FILE_NAME, Volume, sync_parent};
 use crate::lifecycle::Lifecycle;
+use crate::space::{DiskBudget, NodeSpace};
 use crate::versioned_file::write_versioned_file;
 use crate::{NodeError, StoreConfig};
 
@@ -22,12 +25,22 @@ const DATABASES_DIRECTORY_NAME: &str = "databases";
 /// Exists in `data_directory` if the last start had a `log_directory`.
 const SEPARATE_LOG_FILE_NAME: &str = "separate-log";
 
+/// What the node's replicas and extents take and reserve.
+#[derive(Default, Clone, Copy)]
+pub(crate) struct ReplicaUsage {
+    pub(crate) stored_bytes: u64,
+    pub(crate) requested_bytes: u64,
+    pub(crate) replica_count: u64,
+}
+
 /// The exclusively locked directories of a node.
 pub(crate) struct DataDirectory {
     pub(crate) data_volume: Arc<Volume>,
     /// The same as `data_volume` without a `log_directory`.
     pub(crate) log_volume: Arc<Volume>,
     shared_space: Arc<SharedSpace>,
+    min_free_bytes: u64,
+    usage: RwLock<ReplicaUsage>,
 }
 
 impl DataDirectory {
@@ -55,10 +68,9 @@ impl DataDirectory {
         Ok(Self {
             data_volume,
             log_volume,
-            shared_space: Arc::new(SharedSpace::new(
-                min_free_space.0.saturating_mul(2),
-                config.pacing,
-            )),
+            min_free_bytes: config.replication.min_free_space.0,
+            usage: RwLock::default(),
+            shared_space: Arc::new(SharedSpace::new(min_free_space.0, config.pacing)),
         })
     }
 
@@ -108,10 +120,42 @@ impl DataDirectory {
         Arc::clone(&self.shared_space)
     }
 
-    /// Returns the free space of the fuller volume at the last [`Self::refresh_space`].
-    pub(crate) fn get_min_available_bytes(&self) -> u64 {
-        (self.data_volume.get_space().available_bytes)
-            .min(self.log_volume.get_space().available_bytes)
+    /// Returns the free space that extents must leave from now on (Q1).
+    pub(crate) fn set_usage(&self, usage: ReplicaUsage) -> u64 {
+        *self.usage.write() = usage;
+        let protected_bytes = self.get_data_budget().compute_protected_bytes();
+        (self.shared_space.protected_bytes).store(protected_bytes, Ordering::Relaxed);
+        protected_bytes
+    }
+
+    pub(crate) fn get_data_budget(&self) -> DiskBudget {
+        let (available_bytes, usage) = (
+            self.data_volume.get_space().available_bytes,
+            *self.usage.read(),
+        );
+        DiskBudget {
+            total_bytes: usage.stored_bytes + available_bytes,
+            available_bytes,
+            min_free_bytes: self.min_free_bytes,
+            requested_bytes: usage.requested_bytes,
+            replica_count: usage.replica_count,
+        }
+    }
+
+    /// Returns the space of the fuller volume at the last [`Self::refresh_space`].
+    pub(crate) fn get_node_space(&self) -> NodeSpace {
+        let data_budget = self.get_data_budget();
+        let mut space = data_budget.compute_space();
+        // The size of a separate log does not depend on the databases' writes.
+        if self.log_volume.get_space().available_bytes < self.min_free_bytes {
+            let log_budget = DiskBudget {
+                available_bytes: self.log_volume.get_space().available_bytes,
+                requested_bytes: 0,
+                ..data_budget
+            };
+            space = space.intersect_with(log_budget.compute_space());
+        }
+        space
     }
 
     /// Calls [`Volume::refresh_space`] on both volumes.

@@ -20,7 +20,7 @@ impl Groups {
     ) -> Result<DatabaseStatus, StoreError> {
         let replica = self.find_replica(database, deadline)?;
         replica.group.wait_for_read_barrier(deadline)?;
-        let mut status = replica.database.summarize_contents();
+        let mut status = self.summarize_database(&replica);
         status.writer = replica.find_live_writer()?.filter(|_| !status.is_sealed);
         Ok(status)
     }

@@ -87,6 +87,21 @@ const STATUS_GAUGES: &[StatusGauge] = &[
         "Live relations of a database.",
         |status| status.relation_count,
     ),
+    (
+        "store_database_quota_bytes",
+        "The page_bytes at which a database's growth fails, or 0 without a quota.",
+        |status| status.space_limits.quota_bytes.unwrap_or(0),
+    ),
+    (
+        "store_database_reserved_bytes",
+        "Space that a database's writer has reserved on the node of each replica.",
+        |status| status.space_limits.reserved_bytes,
+    ),
+    (
+        "store_database_space_state",
+        "0 if a database may grow, 1 at its quota, 2 if the store is full, 3 if it is exhausted.",
+        |status| status.space_state as u64,
+    ),
 ];
 
 /// Reports the databases that this node leads. A summary visits each relation, so it is computed
@@ -107,7 +122,7 @@ impl Collector for DatabaseCollector {
         let statuses = Vec::from_iter(
             (groups.list_databases().iter())
                 .filter(|replica| replica.group.check_leadership().is_ok())
-                .map(|replica| replica.database.summarize_contents()),
+                .map(|replica| groups.summarize_database(replica)),
         );
         for (name, help, get_value) in STATUS_GAUGES {
             let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;

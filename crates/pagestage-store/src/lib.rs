@@ -39,6 +39,7 @@ mod peer_activity;
 mod reader_lease;
 mod rewriter;
 mod service;
+mod space;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod versioned_file;

@@ -10,6 +10,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::ReplicationConfig;
 use crate::consensus::NodeReport;
+use crate::space::NodeSpace;
 
 /// A node is slow if its log writes take at least this long,
 const SLOW_WRITE_LATENCY: Duration = Duration::from_millis(10);
@@ -94,7 +95,7 @@ impl Liveness {
         let slow_nodes = HashSet::<_>::from_iter(
             placements.filter_map(|replicas| self.find_slow_node(replicas)),
         );
-        let full_flags = self.collect_values(|report| report.is_low_on_space);
+        let full_flags = self.collect_values(|report| report.space.is_full());
         let mut degradations = self.degradations.lock();
         for (node, is_full) in full_flags {
             let disk = degradations.entry(node).or_default();
@@ -163,18 +164,13 @@ impl Liveness {
             .collect()
     }
 
-    /// Returns whether every reachable majority of `replicas` includes a node that is low on space.
-    pub(crate) fn is_quorum_low_on_space(&self, replicas: &[StoreNodeId]) -> bool {
+    /// Returns the space that each reachable one of `nodes` has reported.
+    pub(crate) fn list_spaces(&self, nodes: &[StoreNodeId]) -> Vec<NodeSpace> {
         let reports = self.reports.read();
-        let current_reports = replicas
-            .iter()
-            .filter_map(|node| reports.get(node))
-            .filter(|(_, arrival_time)| arrival_time.elapsed() < self.report_lifetime);
-        let low_count = current_reports
-            .clone()
-            .filter(|(report, _)| report.is_low_on_space)
-            .count();
-        low_count > 0 && current_reports.count() <= low_count + replicas.len() / 2
+        (nodes.iter().filter_map(|node| reports.get(node)))
+            .filter(|(_, arrival_time)| arrival_time.elapsed() < self.report_lifetime)
+            .map(|(report, _)| report.space)
+            .collect()
     }
 
     /// Returns the one of `replicas` whose disk is far slower than the others', if any.

@@ -12,12 +12,14 @@ use pagestage_proto::admin::GroupId;
 
 use crate::NodeError;
 use crate::consensus::{NodeReport, PeerMessage, PeerRequest};
+use crate::data_directory::ReplicaUsage;
 use crate::database_replica::DatabaseReplica;
 use crate::failure_detector::monitor_leaders;
 use crate::groups::{Groups, list_founders};
 use crate::image_repair::{call_peer, repair_images};
 use crate::rewriter::run_rewriter;
 use crate::service::{REQUEST_TIMEOUT, Service};
+use crate::space::NodeSpace;
 
 const TICKS_PER_REPORT: u64 = 4;
 /// Connections to a silent node are reopened this often. TCP's own backoff would delay the end of a
@@ -47,9 +49,7 @@ pub(crate) fn start_threads(
     lifecycle.spawn_thread("raft-tick", move || run_ticker(&ticker, &wakeup_sender))?;
     lifecycle.spawn_thread("placement", move || run_placement(&placer.groups, &wakeups))?;
     lifecycle.spawn_thread("raft-compact", move || run_compaction(&compactor.groups))?;
-    lifecycle.spawn_thread("disk-space", move || {
-        run_space_measurement(&measurer.groups)
-    })?;
+    lifecycle.spawn_thread("disk-space", move || run_space_measurement(&measurer))?;
     lifecycle.spawn_thread("rewriter", move || run_rewriter(&rewriter))?;
     lifecycle.spawn_thread("databases", move || run_database_maintenance(&maintainer))
 }
@@ -130,6 +130,7 @@ fn send_reports(service: &Service, log_write_latency: Duration) {
     let groups = &service.groups;
     let node_id = groups.config.node_id;
     let peers = list_peers(groups);
+    let budget = groups.context.directory.get_data_budget();
     let report = NodeReport {
         process_incarnation: groups.process_incarnation,
         address: groups
@@ -140,16 +141,9 @@ fn send_reports(service: &Service, log_write_latency: Duration) {
             .map(|member| member.address.clone()),
         zone: groups.config.zone.clone(),
         log_write_latency,
-        is_low_on_space: groups.context.is_low_on_space(),
-        spare_bytes: (groups
-            .context
-            .directory
-            .data_volume
-            .get_space()
-            .available_bytes)
-            .saturating_sub(groups.config.replication.min_free_space.as_u64()),
+        space: groups.context.directory.get_node_space(),
+        spare_bytes: (budget.available_bytes).saturating_sub(budget.compute_growth_limit()),
         replica_bytes: groups.replica_bytes.lock().clone(),
-        admissions: service.backlogs.get_admissions(),
         is_drained: service.is_drained(),
         led_groups: groups
             .list_groups()
@@ -232,15 +226,30 @@ fn run_compaction(groups: &Groups) {
 }
 
 /// Has its own thread, because a purge of the log waits while the disk is full.
-fn run_space_measurement(groups: &Groups) {
-    let context = &groups.context;
+fn run_space_measurement(service: &Service) {
+    let context = &service.groups.context;
     loop {
+        (service.bulk).set_protected_bytes(context.directory.set_usage(measure_usage(service)));
         if let Err(error) = context.directory.refresh_space() {
             tracing::debug!(%error, "cannot measure or reserve disk space");
         }
         if !context.lifecycle.sleep(SPACE_INTERVAL) {
             return;
         }
+    }
+}
+
+fn measure_usage(service: &Service) -> ReplicaUsage {
+    let replicas = service.groups.list_databases();
+    let image_bytes: u64 = (service.groups.replica_bytes.lock().iter())
+        .map(|(_, bytes)| bytes)
+        .sum();
+    ReplicaUsage {
+        stored_bytes: image_bytes + service.bulk.get_occupied_bytes(),
+        requested_bytes: (replicas.iter())
+            .map(|replica| replica.database.get_space_limits().reserved_bytes)
+            .fold(0, u64::saturating_add),
+        replica_count: replicas.len() as u64,
     }
 }
 
@@ -275,7 +284,6 @@ fn run_database_maintenance(service: &Service) {
         for replica in &replicas {
             maintain_database(service, replica);
         }
-        service.expire_backlogs();
         let get_size = |replica: &Arc<DatabaseReplica>| {
             (
                 replica.id,
@@ -352,11 +360,11 @@ fn maintain_database(service: &Service, replica: &DatabaseReplica) {
         return;
     }
     // A full store keeps no history beyond the retention period (R12).
-    let lease_limit_bytes =
-        match service.is_quorum_low_on_space(replica.id) || service.bulk.is_store_full() {
-            true => 0,
-            false => groups.config.database.reader_lease_limit.as_u64(),
-        };
+    let is_full = (groups.get_quorum_space(replica.id)).is_some_and(NodeSpace::is_full);
+    let lease_limit_bytes = match is_full || service.bulk.is_store_full() {
+        true => 0,
+        false => groups.config.database.reader_lease_limit.as_u64(),
+    };
     let commands = [
         replica.database.poll_horizon(now),
         replica.poll_reader_leases(replica.database.get_expired_lsn(), lease_limit_bytes),

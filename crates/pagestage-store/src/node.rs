@@ -107,7 +107,6 @@ impl StoreNode {
         let service = Arc::new(Service {
             groups,
             bulk,
-            backlogs: Default::default(),
             connections: server.get_monitor(),
         });
         let mut node = Self {

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use pagestage_proto::{
     BuildControl, BuildId, BuildOutcome, BuildProgress, BuildStatus, Epoch, LiveWriter,
-    READ_LEASE_WAIT, Response, StoreError, WriterEpoch, WriterId,
+    LogPosition, READ_LEASE_WAIT, Response, StoreError, WriterEpoch, WriterId,
 };
 use parking_lot::{MappedMutexGuard, MutexGuard};
 
@@ -235,7 +235,7 @@ impl DatabaseReplica {
         writer: WriterEpoch,
         builds: Vec<BuildProgress>,
         deadline: Instant,
-    ) -> Result<Response, StoreError> {
+    ) -> Result<(LogPosition, Vec<(BuildId, BuildControl)>), StoreError> {
         // A new leader may not have applied the attach yet, and would wrongly report its end.
         let mut lease = self.lock_latest_lease(deadline)?;
         // Checked under the lock, so an attach that ends the epoch afterwards sees this renewal.
@@ -252,8 +252,7 @@ impl DatabaseReplica {
                 .get_build_status(*build)
                 .is_ok_and(|status| status.outcome == BuildOutcome::Running)
         });
-        let controls = lease.controls.clone();
-        Ok(Response::LeaseRenewed { log_end, controls })
+        Ok((log_end, lease.controls.clone()))
     }
 
     /// Queues `control` for the writer. An abort that no live writer can receive ends the epoch.

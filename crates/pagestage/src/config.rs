@@ -42,6 +42,10 @@ pub struct NodeConfig {
     /// its clients. No other call then waits for the lease.
     #[serde(skip)]
     pub host_checks_read_lease: bool,
+    /// Set by a host that calls [`crate::StorageManager::acquire_space`] before all new work, to the
+    /// most that its accepted work and its recovery write. No other call then checks the store's space.
+    #[serde(skip)]
+    pub host_reservation: Option<ByteSize>,
 }
 
 /// Capacities of the node's shared and per-process tables.
@@ -215,6 +219,7 @@ impl NodeConfig {
             pacing: PacingConfig::default(),
             log: LogConfig::default(),
             host_checks_read_lease: false,
+            host_reservation: None,
         }
     }
 

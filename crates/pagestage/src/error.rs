@@ -83,6 +83,8 @@ pub enum Error {
         requested_bytes: u64,
         available_bytes: u64,
     },
+    #[error("the database's quota in the store leaves no space; delete data, or raise the quota")]
+    DatabaseQuotaExceeded,
     #[error("build {0} is not running on this node")]
     BuildNotFound(BuildId),
     #[error("build {0} is sealed because it is finishing")]

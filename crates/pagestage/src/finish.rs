@@ -44,6 +44,7 @@ pub(crate) fn publish_build(core: &Core, build: &BuildContext) -> Result<BuildRe
     hit("manager.finish.flushed");
 
     let page_count = publisher.sender.load_final_sizes() as u64;
+    node.check_database_quota(page_count)?;
     // For a tiny build, the log is faster than the round trips of an upload and a prepare.
     let is_tiny =
         page_count == 0 || convert_to_bytes(page_count) < node.config.publish.min_upload_size.0;

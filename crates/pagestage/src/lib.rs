@@ -76,7 +76,7 @@ pub use pagestage_client::ClientConfig;
 pub use pagestage_client::bulk::UploadConfig;
 pub use pagestage_proto::{
     AbortReason, BlockNumber, BuildHistory, BuildId, DatabaseId, Fork, Generation, Lsn, PAGE_SIZE,
-    Page, ReadPoint, RelationId, RelationNumber, Visibility,
+    Page, ReadPoint, RelationId, RelationNumber, SpaceDemand, SpaceState, Visibility,
 };
 pub use pagestage_scheduler::PacingConfig;
 pub use pagestage_shmem::Region;

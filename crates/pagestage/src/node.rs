@@ -27,7 +27,7 @@ use crate::{Error, NodeConfig, Persistence, Result};
 
 const FORMAT: Format = Format {
     magic: *b"pgstnode",
-    version: 13,
+    version: 14,
 };
 
 /// Longest sleep of a wait between two checks for an interrupt or a dead service.
@@ -119,10 +119,15 @@ shared_struct! {
         pub last_generation: AtomicU64,
         /// Relations whose segment files have been deleted.
         pub deletion_count: AtomicU64,
+        /// The discriminant of the last [`pagestage_proto::SpaceState`].
+        pub space_state: AtomicU32,
+        pub remaining_quota_bytes: AtomicU64,
+        /// What is left of the last grant (Q4).
+        pub granted_page_count: CacheAligned<AtomicU64>,
     }
 }
 
-const _: () = assert!(size_of::<Header>() == 192);
+const _: () = assert!(size_of::<Header>() == 256);
 
 /// One process's views of the node's shared memory.
 pub(crate) struct Node {

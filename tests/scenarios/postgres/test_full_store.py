@@ -1,8 +1,10 @@
 """The store, or one of its nodes, runs out of space while PostgreSQL uses it."""
 
+import contextlib
 import signal
 import time
 
+import psycopg
 import pytest
 from harness import (
     DISK_PROFILE,
@@ -12,7 +14,6 @@ from harness import (
     BugError,
     FaultPause,
     assert_correct,
-    is_done_within,
     log_step,
     poll_until,
     require_setup,
@@ -28,12 +29,20 @@ NO_BACKGROUND_WRITES = {"autovacuum": "off", "bgwriter_lru_maxpages": 0}
 def repeat_statement(connection, synchronous_commit, statement, interval_s):
     connection.execute(f"SET synchronous_commit = {synchronous_commit}")
     while True:
-        connection.execute(statement)
+        with contextlib.suppress(psycopg.errors.DiskFull):
+            connection.execute(statement)
         time.sleep(interval_s)
 
 
-@pytest.mark.duration(125)
-@pytest.mark.known_issue
+def is_growth_refused(server):
+    try:
+        server.run_sql("INSERT INTO events SELECT WHERE false")
+    except psycopg.errors.DiskFull:
+        return True
+    return False
+
+
+@pytest.mark.duration(60)
 def test_base_copy_fills_store_at_start(testbed, is_control):
     """A healthy store has less space above min_free_space than a base copy needs. A server that is restored with a
     tablespace mapping must accept connections. In the control the store has space for the copy.
@@ -103,11 +112,9 @@ def test_full_follower_cannot_reach_drop(testbed, is_control, size_mib, must_fil
     )
 
 
-@pytest.mark.duration(40)
-@pytest.mark.known_issue
 def test_full_store_blocks_database_drop(testbed, is_control):
     """The store is below the default min_free_space. DROP DATABASE must still complete. The control runs DROP TABLE
-    instead, on the same full store and behind the same waiting commit.
+    instead, on the same full store.
     """
     volume = testbed.create_tmpfs("store-0/data", 3072)
     store = testbed.create_store(1, {**RETAINED_LOG_SETTINGS, "database.retention": "2s"}).start_cluster(timeout_s=90)
@@ -120,9 +127,7 @@ def test_full_store_blocks_database_drop(testbed, is_control):
         "INSERT INTO events SELECT repeat('x', 1000) FROM generate_series(1, 50000)",
     )
     volume.set_size(500 << 20)
-    time.sleep(2)
-    insertion = run_in_background(server.run_sql, "INSERT INTO events VALUES ('')")
-    require_setup(not is_done_within(insertion, 2), f"the commit has not waited: {insertion}")
+    wait_until(lambda: is_growth_refused(server), 30, "refusal of an insertion")
     statement = "DROP TABLE events" if is_control else "DROP DATABASE other"
     result = server.try_sql(statement, timeout_s=30)
     require_setup(result in ("", "TIMEOUT"), f"{statement}: {result}")
@@ -130,32 +135,31 @@ def test_full_store_blocks_database_drop(testbed, is_control):
 
 
 def test_full_store_stalls_commit_of_drop(testbed, is_control):
-    """The store is full, and a client commits up to 500 rows per second with synchronous_commit = local. The operator
-    drops 20 small tables, far within the store's budget. Each drop must complete. The control has no such client.
+    """The store is full, and a client deletes up to 500 rows per second with synchronous_commit = local. The operator
+    drops 20 small tables. Each drop must complete. The control has no such client.
     """
     table_count = 20
     store = testbed.create_store(1).start_cluster()
     server = testbed.start_primary(store, DISK_PROFILE, {"shared_buffers": "256MB", **NO_BACKGROUND_WRITES})
     creations = [f"CREATE TABLE small_{index} AS SELECT 1" for index in range(table_count + 1)]
-    server.run_sql("CREATE TABLE events (id int)", *creations, "CHECKPOINT")
+    server.run_sql("CREATE TABLE events AS SELECT generate_series(1, 20000) AS id", *creations, "CHECKPOINT")
     store.stop_node(0)
-    # The store is below this limit, and its budgets are practically unlimited.
     store.settings["replication.min_free_space"] = "1 PiB"
     store.start_nodes(0)
     time.sleep(3)
     if not is_control:
-        run_in_background(repeat_statement, server.open_connection(), "local", "INSERT INTO events VALUES (1)", 0.002)
+        deletion = "DELETE FROM events WHERE ctid = (SELECT ctid FROM events LIMIT 1)"
+        run_in_background(repeat_statement, server.open_connection(), "local", deletion, 0.002)
     for index in range(table_count):
         time.sleep(0.3)
         if error := server.try_sql("SET statement_timeout = '20s'", f"DROP TABLE small_{index}"):
             raise BugError(f"DROP TABLE small_{index} did not complete in 20 s: {error}")
 
 
-@pytest.mark.duration(60)
 def test_transaction_id_wait_blocks_large_drop(testbed, is_control):
-    """The store is below the default min_free_space. One client inserts single rows with synchronous_commit = off, and
-    another one creates temporary tables. Once both wait, the operator drops a 100 MB table. It frees more pages than
-    are waiting, so the drop must complete. The control has no second client.
+    """The store is below the default min_free_space. One client takes transaction IDs without waiting, and
+    another one creates temporary tables. After more IDs than a server assigns without the store, the operator drops
+    a 100 MB table, which must complete. The control has no second client.
     """
     volume = testbed.create_tmpfs("store-0", 3000)
     store = testbed.create_store(1, {"database.retention": "2s"}).start_cluster()
@@ -166,25 +170,23 @@ def test_transaction_id_wait_blocks_large_drop(testbed, is_control):
         "CREATE TABLE archive AS SELECT repeat('x', 1000) FROM generate_series(1, 100000)",
         "CHECKPOINT",
     )
-    insertions = "DO 'BEGIN FOR i IN 1..50 LOOP INSERT INTO events VALUES (i); COMMIT; END LOOP; END'"
-    clients = [(server.open_connection(), insertions, 0)]
+    assignments = "DO 'BEGIN FOR i IN 1..50 LOOP PERFORM txid_current(); COMMIT; END LOOP; END'"
+    clients = [(server.open_connection(), assignments, 0)]
     if not is_control:
         clients.append((server.open_connection(), "CREATE TEMPORARY TABLE scratch (id int) ON COMMIT DROP", 1))
     monitor = server.open_connection()
     volume.set_size(500 << 20)
-    time.sleep(2)
+    wait_until(lambda: is_growth_refused(server), 30, "refusal of an insertion")
+    query = "SELECT txid_snapshot_xmax(txid_current_snapshot())"
+    last_id = monitor.execute(query).fetchone()[0] + 70000
     for connection, statement, interval_s in clients:
         run_in_background(repeat_statement, connection, "off", statement, interval_s)
-    query = "SELECT count(*) FROM pg_stat_activity WHERE query LIKE 'DO%' AND now() - query_start > '20s'"
-    wait_until(lambda: monitor.execute(query).fetchone()[0], 150, "stall of the writer", 0.1)
-    query = "SELECT wait_event, backend_xid, left(query, 30) FROM pg_stat_activity WHERE query ~ '^(DO|CREATE|DROP)'"
-    log_step(monitor.execute("SELECT pg_current_snapshot()::text").fetchone(), monitor.execute(query).fetchall())
+    wait_until(lambda: monitor.execute(query).fetchone()[0] > last_id, 150, "assignment of the IDs", 0.1)
     error = server.try_sql("SET statement_timeout = '30s'", "DROP TABLE archive")
     assert_correct(not error, f"DROP TABLE archive: {error or 'completed'}")
 
 
-@pytest.mark.duration(85)
-@pytest.mark.known_issue
+@pytest.mark.duration(40)
 def test_store_fills_after_restore_fence(testbed, is_control):
     """The store falls below min_free_space after a restore has fenced the primary, and before it writes the control
     page. Either the primary or the restored server must be able to drop a table. In the control the store has space.

@@ -12,8 +12,6 @@ from harness import (
     TIMEOUT_EXIT_CODE,
     UNCACHED_COMPUTE_SETTINGS,
     assert_correct,
-    fetch_endpoint,
-    get_compute_monitoring_address,
     keep_volumes_full,
     log_step,
     mount_store_disk,
@@ -66,8 +64,6 @@ def test_drain_waits_for_full_bystander(testbed, is_control):
     assert_correct(result.exit_code == 0, f"drain: {result}; {store.get_group('metadata')}; {store.list_problems()}")
 
 
-@pytest.mark.duration(70)
-@pytest.mark.known_issue
 def test_extent_quota_aborts_logged_build(testbed, is_control):
     """Two of six nodes are at their bulk.quota, and hold a database's log. The store has space, so a build that logs
     its pages must succeed. The control gives the quota to two nodes without a replica.
@@ -181,22 +177,9 @@ def test_full_leader_expires_leases(testbed, is_control):
     )
 
 
-def get_log_positions():
-    """Returns the durable and the last LSN of the compute node's log."""
-    lines = (fetch_endpoint(get_compute_monitoring_address(0), "metrics") or "").splitlines()
-    metrics = dict(line.split(" ", 1) for line in lines if " " in line)
-    return [int(metrics.get(f"pagestage_log_{name}_lsn", 0)) for name in ("durable", "last")]
-
-
-def has_refused_records():
-    durable_lsn, last_lsn = get_log_positions()
-    time.sleep(3)
-    return durable_lsn < last_lsn and get_log_positions()[0] == durable_lsn
-
-
 def test_full_store_blocks_refusals(testbed, is_control):
-    """A full store refuses the pages of a fenced import. `relation drop` of a missing relation and `build import` of an
-    existing one must still report their errors. The control has a full store, but no refused pages.
+    """A full store refuses a fenced import at once. `relation drop` of a missing relation and `build import` of an
+    existing one must still report their errors. The control has a full store, but no such import.
     """
     relation = 900001
     limits = {"replication.min_free_space": "256 MiB", "bulk.min_free_space": "256 MiB"}
@@ -214,17 +197,15 @@ def test_full_store_blocks_refusals(testbed, is_control):
     )
     time.sleep(2)
     if not is_control:
-        store.spawn_command(
-            "build", "import", "--database", 0, "--relation", relation + 1, "--publish-mode", "fenced", pages
-        )
-        wait_until(has_refused_records, 30, "refusal of a record")
+        result = store.import_relation(0, relation + 1, pages, "--publish-mode", "fenced", timeout_s=25)
+        assert_correct(result.exit_code not in (0, TIMEOUT_EXIT_CODE), f"import on a full store: {result}")
     drop = run_in_background(
         lambda: store.run_command("relation", "drop", "--database", 0, "--relation", relation + 2, timeout_s=25)
     )
     results = [store.import_relation(0, relation, pages, timeout_s=25), drop.result()]
     assert_correct(
         all(result.exit_code != TIMEOUT_EXIT_CODE for result in results),
-        f"import and drop: {results}; durable and last LSN: {get_log_positions()}",
+        f"import and drop: {results}",
     )
 
 

@@ -140,7 +140,6 @@ fn each_request_is_allowed_for_exactly_its_roles() {
     let lease = ReaderLease { database, id: ReaderLeaseId(1), lsn };
     let terms = ReaderLeaseTerms { id: lease.id, lsn: None, name: "test".into(), timeout_ms: 1 };
     let manifest = Manifest::default();
-    let backlog = Backlog { database, epoch, last_lsn: lsn, page_count: 0, dropped_relations: Vec::new(), has_abort: false };
 
     let admin_cases = [
         (AdminRequest::GetNodeStatus, CLIENTS),
@@ -159,7 +158,8 @@ fn each_request_is_allowed_for_exactly_its_roles() {
         (Request::Heartbeat { writer: writer_epoch, builds: Vec::new() }, &[WRITER]),
         (Request::ReleaseReadLease(writer_epoch), &[WRITER]),
         (Request::PrepareBuild { build, manifest }, &[WRITER]),
-        (Request::AdmitBacklog(backlog), &[WRITER]),
+        (Request::ReserveSpace { writer: writer_epoch, reserved_bytes: 0 }, &[WRITER]),
+        (Request::SetQuota { database, quota_bytes: None }, OPERATORS),
         (Request::RecordBuildHistories { database, histories: Vec::new() }, &[WRITER]),
         (Request::ControlBuild { build, control: BuildControl::Abort }, &[WRITER, Role::Admin, STORE]),
         (Request::TakeOverLeadership { database, unreachable_leader: absent_node }, READERS),

@@ -106,6 +106,11 @@ impl Uploader {
         }
     }
 
+    /// Changes how long later passes wait for a full store.
+    pub fn set_store_full_timeout(&mut self, timeout: std::time::Duration) {
+        self.config.store_full_timeout = timeout;
+    }
+
     /// Returns the latest extent of each uploaded range, in manifest order.
     pub fn get_extents(&self) -> Vec<ExtentDescriptor> {
         self.extents.lock().values().flatten().cloned().collect()

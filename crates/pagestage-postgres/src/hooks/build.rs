@@ -223,6 +223,7 @@ unsafe extern "C-unwind" fn begin_build(
     // SAFETY: `index` is open, and a transaction has a resource owner. The owner has room for the
     // entry, because `stage_index` keeps no resource.
     unsafe {
+        crate::storage::space::admit_extension(0).or_raise();
         let schema = pg_sys::get_namespace_name((*(*index).rd_rel).relnamespace);
         let name =
             pg_sys::quote_qualified_identifier(schema, (*(*index).rd_rel).relname.data.as_ptr());

@@ -14,4 +14,5 @@ pub mod read_lease;
 pub mod service;
 pub mod shared_memory;
 pub mod smgr;
+pub mod statement_space;
 pub mod views;

@@ -23,7 +23,7 @@ use crate::shared::{node, read_only};
 
 unsafe extern "C-unwind" {
     // The bindings' wrapper would strip the constraint name and the context from its errors.
-    fn standard_ProcessUtility(
+    pub(super) fn standard_ProcessUtility(
         statement: *mut PlannedStmt,
         text: *const c_char,
         is_tree_read_only: bool,
@@ -33,7 +33,7 @@ unsafe extern "C-unwind" {
         receiver: *mut DestReceiver,
         completion: *mut QueryCompletion,
     );
-    fn standard_ExecutorRun(
+    pub(super) fn standard_ExecutorRun(
         query: *mut QueryDesc,
         direction: ScanDirection::Type,
         row_count: u64,

@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use pagestage::{RelationKind, StorageManager};
+use pagestage::{RelationKind, SpaceDemand, StorageManager};
 use pagestage_pgdata::archive::ServerPaths;
 use pagestage_pgdata::layout::{
     BASE_COPY_RELATIONS, CONFIGURATION_RELATIONS, CONTROL_RELATION, WAL_RELATION_BYTES,
@@ -323,6 +323,7 @@ impl BaseCopier {
         let mut writer = ArchiveWriter {
             manager: &self.manager,
             relation: self.manager.create(number, RelationKind::Provisional)?,
+            is_base_copy: numbers == BASE_COPY_RELATIONS,
             buffer: Vec::with_capacity(BATCH_BYTES),
             stored_bytes: 0,
         };
@@ -399,6 +400,8 @@ impl BaseCopier {
 struct ArchiveWriter<'a> {
     manager: &'a StorageManager,
     relation: RelationId,
+    /// The reservation covers the other archives, which are small (Q1).
+    is_base_copy: bool,
     buffer: Vec<u8>,
     stored_bytes: u64,
 }
@@ -410,8 +413,12 @@ impl ArchiveWriter<'_> {
         self.stored_bytes += self.buffer.len() as u64;
         self.buffer
             .resize(self.buffer.len().next_multiple_of(PAGE_SIZE), 0);
-        admission::wait_for_headroom(self.manager)?;
         let pages = Vec::from_iter(self.buffer.as_chunks().0);
+        if self.is_base_copy {
+            // The copy lets the store drop WAL.
+            (self.manager).acquire_space(SpaceDemand::Cleanup, pages.len() as u64)?;
+        }
+        admission::wait_for_headroom(self.manager)?;
         self.manager
             .extend(self.relation, Fork::MAIN, block, &pages)?;
         self.buffer.clear();

@@ -20,9 +20,6 @@ thread_local! {
 /// How long the cleanup after a commit, an abort or a session waits for the store.
 pub const CLEANUP_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// How often [`repeat_wait`] restarts its operation.
-const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
-
 /// Values of `TimeoutId`, from `utils/timeout.h`.
 const STATEMENT_TIMEOUT: c_int = 3;
 const TRANSACTION_TIMEOUT: c_int = 8;
@@ -206,19 +203,6 @@ pub fn run_with_statement_timeout<T>(operation: impl FnOnce() -> T) -> T {
         let result = operation();
         disable_timeout(STATEMENT_TIMEOUT, true);
         result
-    }
-}
-
-/// Restarts `operation` while it waits on the store, so that it can react to a full store. Its
-/// argument is false in the first call.
-pub fn repeat_wait<T>(mut operation: impl FnMut(bool) -> Result<T>) -> Result<T> {
-    let mut is_repeated = false;
-    loop {
-        match run_with_timeout(Some(REPEAT_INTERVAL), || operation(is_repeated)) {
-            Err(Error::StoreTimeout(_)) if !is_interrupted() => is_repeated = true,
-            Err(Error::StoreTimeout(_)) => return Err(pagestage::Error::Interrupted.into()),
-            result => return result,
-        }
     }
 }
 

@@ -352,6 +352,11 @@ pub fn load_node_config(max_processes: u32) -> Result<NodeConfig> {
         load_client_config()?,
     );
     config.host_checks_read_lease = true;
+    // SAFETY: reads two settings.
+    let (buffer_count, max_wal_mib) = unsafe { (pg_sys::NBuffers, pg_sys::max_wal_size_mb) };
+    // A checkpoint writes the dirty buffers, and redo the pages that its WAL changes (Q1).
+    config.host_reservation =
+        Some(ByteSize(buffer_count as u64 * PAGE_SIZE as u64) + ByteSize::mib(max_wal_mib as u64));
     config.limits.max_processes = max_processes;
     config.limits.max_relations = get_max_relations() + RESERVED_RELATION_COUNT;
     config.limits.cache_entries = get_integer(&CACHE_ENTRIES);

@@ -10,7 +10,7 @@ use pgrx::pg_sys::{self, WaitEventIO};
 use crate::error::Result;
 use crate::shared::interrupt::WaitEvent;
 use crate::shared::{maintenance, node, participant, relation};
-use crate::storage::{readahead, transaction, unfinished, unlogged};
+use crate::storage::{readahead, space, transaction, unfinished, unlogged};
 use crate::wal::admission;
 
 /// A fork in the store's tablespace, other than the init fork.
@@ -90,6 +90,16 @@ fn reserve_if_unlogged(
     Ok(())
 }
 
+/// Precedes the growth of a permanent fork to `block_count`. Reads and deletions extend the maps.
+fn admit_extension(id: ForkId, descriptor: &RelationDescriptor, block_count: u32) -> Result<()> {
+    match id.fork {
+        Fork::MAIN => {
+            space::admit_extension(block_count.saturating_sub(id.get_size(descriptor).unwrap_or(0)))
+        }
+        _ => Ok(()),
+    }
+}
+
 pub struct PrimaryForks;
 
 impl ForkStorage for PrimaryForks {
@@ -124,6 +134,7 @@ impl ForkStorage for PrimaryForks {
         let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_EXTEND);
         let (manager, descriptor) = resolve_and_join(id)?;
         if descriptor.persistence == Persistence::Permanent {
+            admit_extension(id, &descriptor, block + 1)?;
             admission::prepare_change(&manager)?;
         }
         reserve_if_unlogged(id, &descriptor, block + 1)?;
@@ -134,6 +145,7 @@ impl ForkStorage for PrimaryForks {
         let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_EXTEND);
         let (manager, descriptor) = resolve_and_join(id)?;
         if descriptor.persistence == Persistence::Permanent {
+            admit_extension(id, &descriptor, block_count)?;
             admission::wait_for_headroom(&manager)?;
         }
         reserve_if_unlogged(id, &descriptor, block_count)?;
@@ -184,6 +196,7 @@ impl ForkStorage for PrimaryForks {
         }
         Ok(match descriptor.persistence {
             Persistence::Permanent => {
+                space::admit_read(pages.len() as u32)?;
                 readahead::read_blocks(&manager, &descriptor, id.fork, first_block, pages)
             }
             _ => manager.read(

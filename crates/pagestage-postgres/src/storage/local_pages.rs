@@ -23,7 +23,7 @@ use crate::error::{Error, OrRaise, PathContext, Result};
 use crate::ffi;
 use crate::shared::local_file;
 use crate::storage::tablespace::get_version_name;
-use crate::storage::visibility_pages;
+use crate::storage::{space, visibility_pages};
 
 /// The check of a short file reads this many entries at a time.
 const READ_ENTRY_COUNT: usize = 4096;
@@ -41,6 +41,7 @@ pub unsafe extern "C-unwind" fn wrap_callbacks(callbacks: *mut pg_sys::f_smgr) {
     callbacks.smgr_create = Some(create_fork);
     callbacks.smgr_unlink = Some(unlink_fork);
     callbacks.smgr_extend = Some(extend_fork);
+    callbacks.smgr_zeroextend = Some(zero_extend_fork);
     callbacks.smgr_readv = Some(read_blocks);
     callbacks.smgr_writev = Some(write_blocks);
     callbacks.smgr_nblocks = Some(get_block_count);
@@ -328,6 +329,26 @@ unsafe extern "C-unwind" fn unlink_fork(
     unsafe { ffi::mdunlink(locator, fork, is_redo) };
 }
 
+/// The store has the WAL and the base copy of a local relation, so its growth needs space there (Q3).
+fn admit_extension(handle: SMgrRelation, fork: ForkNumber, block_count: u32) {
+    if matches!(get_protection(handle, fork), Protection::Lsns(_)) {
+        space::admit_extension(block_count).or_raise();
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn zero_extend_fork(
+    handle: SMgrRelation,
+    fork: ForkNumber,
+    first_block: u32,
+    block_count: i32,
+    skip_fsync: bool,
+) {
+    admit_extension(handle, fork, block_count as u32);
+    // SAFETY: forwards the server's arguments.
+    unsafe { ffi::mdzeroextend(handle, fork, first_block, block_count, skip_fsync) }
+}
+
 #[pg_guard]
 unsafe extern "C-unwind" fn extend_fork(
     handle: SMgrRelation,
@@ -336,6 +357,7 @@ unsafe extern "C-unwind" fn extend_fork(
     page: *const c_void,
     skip_fsync: bool,
 ) {
+    admit_extension(handle, fork, 1);
     // SAFETY: forwards the server's arguments.
     let extend = || unsafe { ffi::mdextend(handle, fork, block, page, skip_fsync) };
     match get_protection(handle, fork) {
@@ -390,6 +412,7 @@ unsafe extern "C-unwind" fn read_blocks(
     let pages = unsafe { std::slice::from_raw_parts(pages, block_count as usize) };
     match get_protection(handle, fork) {
         Protection::Lsns(relation) => {
+            space::admit_read(block_count).or_raise();
             check_read(handle, relation, first_block, pages, read).or_raise()
         }
         Protection::Masks(relation) => {

@@ -13,6 +13,7 @@ pub mod recovery_guard;
 pub mod removal;
 pub mod replaced_files;
 pub mod resolve;
+pub mod space;
 pub mod status_pages;
 pub mod tablespace;
 pub mod transaction;

@@ -72,7 +72,7 @@ pub fn remove_storage(
     }
     let drop_relation = || -> Result<()> {
         if descriptor.persistence == Persistence::Permanent {
-            admission::prepare_drop(&manager)?;
+            admission::prepare_change(&manager)?;
         }
         Ok(manager.drop_relation(descriptor.relation)?)
     };

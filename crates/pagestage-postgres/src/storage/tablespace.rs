@@ -481,7 +481,7 @@ fn drop_relations(database: Oid) -> Result<()> {
     // The drops must follow all WAL about them (W1).
     record::log_database_drop(database);
     for descriptor in list_relations(database)? {
-        admission::prepare_drop(&manager)?;
+        admission::prepare_change(&manager)?;
         manager.drop_relation(descriptor.relation)?;
     }
     // A crash must not lose a drop whose intent is gone.

@@ -182,7 +182,7 @@ fn record_exposures() -> Result<()> {
 }
 
 /// Returns the relations that the current transaction drops if it commits.
-pub fn list_pending_drops() -> Vec<RelationNumber> {
+fn list_pending_drops() -> Vec<RelationNumber> {
     let mut locators = std::ptr::null_mut();
     // SAFETY: the server returns an array of that length in the transaction's memory.
     unsafe {

@@ -6,12 +6,12 @@
 
 use std::cell::Cell;
 
-use pagestage::{Persistence, StorageManager};
+use pagestage::{Persistence, SpaceState, StorageManager};
 use pgrx::pg_sys::{RelFileLocator, WaitEventIO};
 use pgrx::prelude::*;
 
-use crate::error::{OrRaise, Result};
-use crate::shared::interrupt::{self, WaitEvent};
+use crate::error::OrRaise;
+use crate::shared::interrupt::WaitEvent;
 use crate::shared::wal_progress::HEADROOM_PAGE_COUNT;
 use crate::shared::{node, read_only, relation};
 
@@ -35,12 +35,13 @@ pub fn install_hook() {
 }
 
 /// Keeps a scan that sets hint bits from being limited by the log, and from filling a standby's
-/// overlay. A later scan sets them again. It is called under a buffer lock, and cannot panic.
+/// overlay or the reservation of a full store. A later scan sets them again. It is called under a buffer lock, and cannot panic.
 unsafe extern "C-unwind" fn should_discard_hint(tablespace: pg_sys::Oid) -> bool {
     node::get_node().owns_tablespace(tablespace)
         && (read_only::is_standby()
             || node::get_attached_manager().is_some_and(|manager| {
                 manager.count_pending_records() > MAX_HINT_BACKLOG_RECORD_COUNT
+                    || manager.get_space_state() >= SpaceState::Full
             }))
 }
 
@@ -86,24 +87,6 @@ pub fn wait_for_headroom(manager: &StorageManager) -> pagestage::Result<()> {
 pub fn prepare_change(manager: &StorageManager) -> pagestage::Result<()> {
     wait_for_headroom(manager)?;
     wait_for_wal(manager)
-}
-
-/// Precedes a logged drop. On a full store it uses the headroom, because the refused pages leave the
-/// log only after a drop has followed them (R5).
-pub fn prepare_drop(manager: &StorageManager) -> Result<()> {
-    interrupt::repeat_wait(|_| match manager.is_store_full() {
-        true => Ok(()),
-        false => Ok(wait_for_headroom(manager)?),
-    })?;
-    let progress = &node::get_node().header.wal;
-    let end = progress.get_written_end();
-    interrupt::repeat_wait(|is_repeated| {
-        // The WAL ahead of the drop does not fit into the node's log.
-        if is_repeated && manager.is_store_full() {
-            manager.request_log_admission();
-        }
-        Ok(progress.wait_for_position(manager, end)?)
-    })
 }
 
 /// Precedes a logged page write. The page must not change afterwards, because a hint bit depends

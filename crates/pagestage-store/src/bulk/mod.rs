@@ -78,6 +78,9 @@ pub trait ClusterView: Send + Sync {
     /// Returns whether the metadata has the drop of the build's database. That is final (R16).
     fn is_dropped(&self, build: BuildId) -> bool;
 
+    /// Returns whether the node lacks the space for more logged pages (Q3).
+    fn is_log_full(&self) -> bool;
+
     /// Returns the retained builds of the databases that the node leads.
     fn list_led_builds(&self) -> Vec<(BuildId, Arc<Manifest>)>;
 
@@ -252,6 +255,11 @@ impl BulkStore {
         manifest: &mut Manifest,
     ) -> Result<(), StoreError> {
         prepare::verify_manifest(&self.node, build, manifest)
+    }
+
+    /// Refuses extents below `protected_bytes` of free space, as below `bulk.min_free_space` (Q1).
+    pub fn set_protected_bytes(&self, protected_bytes: u64) {
+        (self.node.storage.protected_bytes).store(protected_bytes, Ordering::Relaxed);
     }
 
     /// Returns whether the node refuses new bulk data for lack of space (R5).

@@ -366,7 +366,12 @@ fn acquire_write_credit(
         let detail = format!("{byte_count} bytes exceed the extent limit of {MAX_EXTENT_BYTES}");
         return Err(StoreError::InvalidRequest { detail }.into());
     }
-    if node.storage.is_full() {
+    let is_full = match work {
+        // They can go to no other node, and the limits on extents do not apply to them.
+        Work::LoggedPages(_) => node.cluster.is_log_full(),
+        _ => node.storage.is_full(),
+    };
+    if is_full {
         return Err(StoreError::StoreFull.into());
     }
     let needs_buffer = matches!(work, Work::Upload(_) | Work::Repair);

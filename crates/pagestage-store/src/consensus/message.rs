@@ -1,6 +1,5 @@
 //! Messages of the peer channel.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
 use pagestage_consensus::{FoundingId, GroupMessage, LeaderReport, LogPosition, StartTimes};
@@ -8,7 +7,7 @@ use pagestage_proto::{DatabaseId, HistoryId, StoreAddress, StoreNodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::database::ImageKey;
-use crate::service::Admission;
+use crate::space::NodeSpace;
 
 /// The first message of a peer connection.
 #[derive(Debug, Serialize, Deserialize)]
@@ -62,13 +61,11 @@ pub(crate) struct NodeReport {
     pub(crate) address: Option<String>,
     pub(crate) zone: Option<String>,
     pub(crate) log_write_latency: Duration,
-    pub(crate) is_low_on_space: bool,
-    /// Free disk space above `min_free_space`.
+    pub(crate) space: NodeSpace,
+    /// Free disk space until the node is full.
     pub(crate) spare_bytes: u64,
     /// The size of each replica of a database.
     pub(crate) replica_bytes: Vec<(DatabaseId, u64)>,
-    /// What the sender's databases have spent of the budgets of a full store.
-    pub(crate) admissions: HashMap<DatabaseId, Admission>,
     pub(crate) is_drained: bool,
     pub(crate) led_groups: Vec<LeaderReport>,
     /// The peers whose reports the sender does not receive.

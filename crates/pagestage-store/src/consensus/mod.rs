@@ -164,9 +164,9 @@ impl Context {
             .any(|node| *node != self.node_id)
     }
 
-    /// Returns whether the remaining space is kept for records without page images (R5).
+    /// Returns whether the node refuses growth (Q3).
     pub(crate) fn is_low_on_space(&self) -> bool {
-        self.directory.get_min_available_bytes() < self.config.min_free_space.as_u64()
+        self.directory.get_node_space().is_full()
     }
 
     /// Returns how long the node's disks delay an acknowledgement, which follows a log write and

@@ -62,6 +62,14 @@ impl State {
             Command::StartHistory(id) => self.start_history(id),
             _ if self.is_sealed() => return Err(build_drop_error(self.database)),
             Command::ContinueNumbers(used) => self.continue_numbers(used),
+            Command::ReserveSpace {
+                writer,
+                reserved_bytes,
+            } => {
+                self.get_log_end(writer)?;
+                self.space_limits.reserved_bytes = reserved_bytes;
+            }
+            Command::SetQuota(quota_bytes) => self.space_limits.quota_bytes = quota_bytes,
             Command::IdentifyLog(id) => self.identify_log(id),
             Command::SkipLsns { writer, last_lsn } => return self.skip_lsns(writer, last_lsn),
             Command::Attach {

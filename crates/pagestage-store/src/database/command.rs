@@ -74,6 +74,13 @@ pub enum Command {
     },
     /// Precedes the first attach of a database whose number was dropped before (R16).
     ContinueNumbers(UsedNumbers),
+    /// Replaces the reservation, if the epoch of `writer` is open (Q1).
+    ReserveSpace {
+        writer: WriterEpoch,
+        reserved_bytes: u64,
+    },
+    /// Sets or removes the quota, in bytes (Q5).
+    SetQuota(Option<u64>),
 }
 
 /// A compare-and-set of one extent's holders.

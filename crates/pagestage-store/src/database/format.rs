@@ -81,7 +81,7 @@ pub(super) fn write_state(
         state.list_rewrites(),
         state.log_digest,
         &state.history,
-        state.applied_term,
+        (state.applied_term, state.space_limits),
         state.log_id,
         state.lsn_grant,
         state.list_reader_reports(),
@@ -134,7 +134,7 @@ pub(super) fn read_state(
             &(
                 LogDigest::default(),
                 DatabaseHistory::default(),
-                0_u64,
+                (0_u64, State::default().space_limits),
                 None::<LogId>,
                 LsnGrant::default(),
                 State::default().list_reader_reports(),
@@ -142,7 +142,7 @@ pub(super) fn read_state(
             &mut body,
         );
     }
-    let (mut state, rewrites, log_digest, history, applied_term, log_id, lsn_grant, reports): (
+    let (mut state, rewrites, log_digest, history, term_and_limits, log_id, lsn_grant, reports): (
         State,
         RewriteList,
         LogDigest,
@@ -152,7 +152,8 @@ pub(super) fn read_state(
         _,
         _,
     ) = decode(&body).map_err(|error| StorageError::new_corrupt(path, error))?;
-    (state.log_digest, state.history, state.applied_term) = (log_digest, history, applied_term);
+    (state.log_digest, state.history) = (log_digest, history);
+    (state.applied_term, state.space_limits) = term_and_limits;
     state.log_id = log_id;
     state.lsn_grant = lsn_grant;
     state.set_reader_reports(reports);

@@ -235,13 +235,13 @@ impl Maintainer {
         crate::disk::measure_free_bytes(&self.storage.directory).unwrap_or(0)
     }
 
+    /// Returns whether the replica must keep no space for later reuse or compaction.
     fn is_low_on_space(&self) -> bool {
-        self.measure_free_bytes() <= self.storage.space.low_space_bytes
+        self.measure_free_bytes() <= self.storage.space.get_min_free_bytes().saturating_mul(2)
     }
 
-    /// `low_space_bytes` is twice the free space below which the node refuses writes.
     fn is_disk_full(&self) -> bool {
-        self.measure_free_bytes() <= self.storage.space.low_space_bytes / 2
+        self.measure_free_bytes() <= self.storage.space.get_min_free_bytes()
     }
 
     fn get_urgency(&self) -> Urgency {

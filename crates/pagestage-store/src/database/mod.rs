@@ -39,6 +39,7 @@ mod rewrite_plan;
 mod seal;
 mod shared_space;
 mod snapshot;
+mod space_limits;
 mod state;
 mod storage;
 mod view;

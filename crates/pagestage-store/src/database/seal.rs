@@ -1,6 +1,6 @@
 //! The end of a dropped database's log, and the start of the next one with its number (R16).
 
-use pagestage_proto::{DatabaseStatus, Epoch, Fork, Generation, UsedNumbers, WriterId};
+use pagestage_proto::{DatabaseStatus, Epoch, Generation, UsedNumbers, WriterId};
 
 use super::Database;
 use super::state::State;
@@ -44,24 +44,22 @@ impl Database {
     /// Returns the status without a writer, whose lease the log does not have.
     pub(crate) fn summarize_contents(&self) -> DatabaseStatus {
         let state = &self.storage.get_version().state;
-        let live_relations = Vec::from_iter(
-            (state.relations.values()).filter(|relation| relation.dropped_lsn.is_none()),
-        );
-        let fork_sizes = live_relations.iter().flat_map(|relation| {
-            (Fork::ALL.into_iter()).filter_map(|fork| relation.get_fork_size(fork, state.last_lsn))
-        });
+        let live_relations =
+            (state.relations.values()).filter(|relation| relation.dropped_lsn.is_none());
         let builds = self.list_retained_builds();
         let extents = builds.iter().flat_map(|(_, manifest)| &manifest.extents);
         DatabaseStatus {
             database: state.database,
             last_lsn: state.last_lsn,
             epoch: state.writer.map_or(Epoch(0), |writer| writer.epoch),
-            relation_count: live_relations.len() as u64,
-            page_count: fork_sizes.map(u64::from).sum(),
+            relation_count: live_relations.count() as u64,
+            page_count: state.count_live_pages(),
             stored_bytes: self.get_statistics().image_file_bytes
                 + extents
                     .map(|extent| u64::from(extent.stored_bytes))
                     .sum::<u64>(),
+            space_limits: state.space_limits,
+            space_state: Default::default(),
             reader_lease_count: self.list_reader_leases().len() as u64,
             writer: None,
             is_sealed: state.is_sealed(),

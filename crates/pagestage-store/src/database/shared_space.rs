@@ -1,6 +1,7 @@
 //! The free disk space that all replicas of a node share (R5).
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use pagestage_scheduler::{PacingConfig, Scheduler};
@@ -20,8 +21,10 @@ const EARLY_RECLAMATION_PERIOD: Duration = Duration::from_secs(5);
 /// all its images.
 #[derive(Debug, Default)]
 pub struct SharedSpace {
-    /// With at most this much free space, a replica keeps no space for later reuse or compaction.
-    pub(super) low_space_bytes: u64,
+    /// The larger of the settings below which the node refuses extents and growth.
+    min_free_bytes: u64,
+    /// The free space that the databases' reservations keep from growth (Q1).
+    pub(crate) protected_bytes: AtomicU64,
     reserved_bytes: Mutex<u64>,
     /// When a lagging replica last freed relations that its leader has released.
     pub(super) early_reclamation_time: RwLock<Option<Instant>>,
@@ -37,12 +40,17 @@ pub(super) struct CopyReservation<'a> {
 }
 
 impl SharedSpace {
-    pub fn new(low_space_bytes: u64, pacing: PacingConfig) -> Self {
+    pub fn new(min_free_bytes: u64, pacing: PacingConfig) -> Self {
         Self {
-            low_space_bytes,
+            min_free_bytes,
             scheduler: Arc::new(Scheduler::new(pacing)),
             ..Self::default()
         }
+    }
+
+    /// Returns the free space below which the node refuses extents or growth.
+    pub(super) fn get_min_free_bytes(&self) -> u64 {
+        (self.min_free_bytes).max(self.protected_bytes.load(Ordering::Relaxed))
     }
 
     pub(crate) fn has_recent_early_reclamation(&self) -> bool {
@@ -109,7 +117,7 @@ mod tests {
     fn store_that_refuses_pages_can_compact_a_half_live_file_by_default() {
         let file_bytes = crate::database::DatabaseConfig::default().image_file_size.0;
         let min_free_bytes = crate::ReplicationConfig::default().min_free_space.0;
-        // Admitted backlogs can take the other half.
+        // Deletions can take the other half.
         assert!(SharedSpace::can_copy(file_bytes / 2, min_free_bytes / 2));
     }
 

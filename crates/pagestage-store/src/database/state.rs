@@ -7,7 +7,7 @@ use pagestage_fault::{Mutation, is_mutated};
 use pagestage_proto::{
     AbortReason, BuildHistory, BuildId, BuildOutcome, BuildStatus, DatabaseHistory, DatabaseId,
     Epoch, Generation, LogDigest, LogId, LogPosition, Lsn, Manifest, PageImage, RelationId,
-    RelationNumber, StoreError, WriterEpoch, WriterId,
+    RelationNumber, SpaceLimits, StoreError, WriterEpoch, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -98,6 +98,9 @@ pub(super) struct State {
     /// `None` until a backup asks for it (R15). [`super::format`] stores it after the catalog.
     #[serde(skip)]
     pub log_id: Option<LogId>,
+    /// [`super::format`] stores them after the catalog.
+    #[serde(skip)]
+    pub space_limits: SpaceLimits,
     /// A cache of numbers that have only dropped generations. Without it, each reuse of a number would
     /// scan all the generations that it had during the retention period.
     #[serde(skip)]

@@ -196,11 +196,7 @@ impl Service {
             is_drained: self.is_drained(),
             is_full: self.bulk.is_full() || groups.context.is_low_on_space(),
             full_databases: (groups.list_databases().iter())
-                .filter(|replica| match replica.group.check_leadership() {
-                    Ok(_) => self.is_low_on_space(replica.id),
-                    // A follower's own disk stops no append.
-                    Err(_) => self.is_quorum_low_on_space(replica.id),
-                })
+                .filter(|replica| groups.is_refusing_pages(replica))
                 .map(|replica| replica.id)
                 .collect(),
             disk_total_bytes: space.total_bytes,

@@ -4,10 +4,8 @@ use std::time::Instant;
 
 use crossbeam_channel::Sender;
 use pagestage_fault::is_triggered;
-use pagestage_proto::admin::GroupId;
 use pagestage_proto::{
-    AppendRequest, AppendResponse, DatabaseId, Lsn, MAX_APPEND_BYTES, Record, StoreError,
-    encode_into,
+    AppendRequest, AppendResponse, Lsn, MAX_APPEND_BYTES, Record, StoreError, encode_into,
 };
 use pagestage_transport::{Connection, Identity, Waker, wait_readable};
 
@@ -105,14 +103,8 @@ impl Service {
         let replica =
             (self.groups).route_request(request.writer.database, arrival_time + REQUEST_TIMEOUT)?;
         let has_record = |predicate: fn(&Record) -> bool| request.records.iter().any(predicate);
-        if self.is_low_on_space(request.writer.database)
-            && has_pages_after(
-                &request,
-                replica
-                    .database
-                    .get_last_lsn()
-                    .max(self.backlogs.get_last_lsn(&request)),
-            )
+        if self.groups.is_refusing_pages(&replica)
+            && has_pages_after(&request, replica.database.get_last_lsn())
         {
             replica.group.check_leadership()?;
             return Err(StoreError::StoreFull);
@@ -148,18 +140,6 @@ impl Service {
                     queue.waker.wake();
                 }
             })
-    }
-
-    /// Returns whether page images could use up the space that the group needs to log a drop (R5).
-    pub(crate) fn is_low_on_space(&self, database: DatabaseId) -> bool {
-        self.groups.context.is_low_on_space() || self.is_quorum_low_on_space(database)
-    }
-
-    /// Returns whether the group would be low on space under any leader.
-    pub(crate) fn is_quorum_low_on_space(&self, database: DatabaseId) -> bool {
-        let state = self.groups.metadata.get_state();
-        let replicas = state.get_replicas(GroupId::Database(database));
-        self.groups.liveness.is_quorum_low_on_space(replicas)
     }
 
     fn record_append_latency(&self, completion: &Completion) {

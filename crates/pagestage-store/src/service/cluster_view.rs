@@ -37,6 +37,10 @@ impl ClusterView for Groups {
         ))
     }
 
+    fn is_log_full(&self) -> bool {
+        self.context.is_low_on_space()
+    }
+
     fn confirm_history(&self, database: DatabaseId) -> Result<(), StoreError> {
         let deadline = Instant::now() + REQUEST_TIMEOUT;
         (self.route_request(database, deadline)?.group).confirm_history(deadline)

@@ -108,7 +108,14 @@ impl Service {
                 .get_epoch(deadline)
                 .map(Response::Epoch),
             Request::Heartbeat { writer, builds } => {
-                find_replica(writer.database)?.renew_lease(writer, builds, deadline)
+                let replica = find_replica(writer.database)?;
+                let (log_end, controls) = replica.renew_lease(writer, builds, deadline)?;
+                let space = self.groups.compute_space_grant(&replica);
+                Ok(Response::LeaseRenewed {
+                    log_end,
+                    controls,
+                    space,
+                })
             }
             Request::ReleaseReadLease(writer) => find_replica(writer.database)?
                 .release_read_lease(writer, deadline)
@@ -243,9 +250,19 @@ impl Service {
                 find_replica(build.database)?.control_build(build, control, deadline)?;
                 Ok(Response::Done)
             }
-            Request::AdmitBacklog(backlog) => self
-                .admit_backlog(&backlog, deadline)
+            Request::ReserveSpace {
+                writer,
+                reserved_bytes,
+            } => (self.groups.reserve_space(writer, reserved_bytes, deadline))
                 .map(|()| Response::Done),
+            Request::SetQuota {
+                database,
+                quota_bytes,
+            } => {
+                let replica = self.groups.find_replica(database, deadline)?;
+                (replica.group).execute_command(&Command::SetQuota(quota_bytes), deadline)?;
+                Ok(Response::Done)
+            }
             Request::SetReadPacing(is_paced) => {
                 session.pacing.is_background = is_paced;
                 Ok(Response::Done)

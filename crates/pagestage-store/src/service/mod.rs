@@ -3,12 +3,12 @@
 mod admin;
 mod append;
 mod background_reads;
-mod backlog;
 mod cluster_view;
 mod foreground;
 mod new_members;
 mod peer;
 mod session;
+mod space;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +18,6 @@ use pagestage_transport::{
     Channel, Connection, ConnectionMonitor, Handler, Identity, Peer, TransportError,
 };
 
-pub(crate) use self::backlog::Admission;
 use self::session::ForegroundSession;
 use crate::NodeError;
 use crate::bulk::BulkStore;
@@ -40,7 +39,6 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) struct Service {
     pub(crate) groups: Arc<Groups>,
     pub(crate) bulk: Arc<BulkStore>,
-    pub(crate) backlogs: backlog::AdmittedBacklogs,
     pub(crate) connections: ConnectionMonitor,
 }
 

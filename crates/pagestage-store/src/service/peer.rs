@@ -121,7 +121,6 @@ impl Service {
                         // The sender has its address from the metadata.
                         self.groups.get_metadata_group().mark_established();
                     }
-                    self.copy_admissions(&report);
                     self.groups.liveness.record_report(sender, report);
                     carries_reports = true;
                 }

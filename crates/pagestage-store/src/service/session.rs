@@ -23,6 +23,8 @@ fn is_urgent(request: &Request) -> bool {
             | Request::GetBuildStatus { .. }
             | Request::ControlBuild { .. }
             | Request::Heartbeat { .. }
+            | Request::ReserveSpace { .. }
+            | Request::SetQuota { .. }
             | Request::ReleaseReadLease(_)
             | Request::RenewReaderLease(_)
             | Request::RenewWithReport { .. }

@@ -235,7 +235,10 @@ fn heartbeats_carry_progress_and_the_latest_controls() {
         .client
         .send_heartbeat(writer.writer_epoch, vec![progress.clone()])
         .unwrap();
-    assert_eq!(received, [(build, controls[1]), (build, controls[2])]);
+    assert_eq!(
+        received.controls,
+        [(build, controls[1]), (build, controls[2])]
+    );
     assert_eq!(
         writer.client.list_builds(DATABASE).unwrap()[0].progress,
         Some(progress)
@@ -379,48 +382,43 @@ fn a_leader_with_space_does_not_fill_the_followers_that_its_quorum_needs() {
 }
 
 #[test]
-fn the_budget_of_small_drops_stays_spent_under_a_new_leader() {
+fn a_reservation_and_a_quota_outlast_epochs_and_restarts() {
     let mut cluster = TestCluster::start(3);
     let mut writer = Writer::attach(&cluster, DATABASE);
-    let last_lsn = writer.append_pages(4);
-    (0..3).for_each(|node| restart_without_space(&mut cluster, node));
-    let min_free_bytes = (cluster.get_config_mut(0).replication.min_free_space).as_u64();
-    let budget_page_count = min_free_bytes / 8 / PAGE_SIZE as u64;
+    writer.append_pages(4);
     let mut client = create_client(&cluster);
-    let mut admit_backlog = |last_lsn, page_count| {
-        let request = Request::AdmitBacklog(Backlog {
-            database: DATABASE,
-            epoch: writer.epoch,
-            last_lsn,
-            page_count,
-            dropped_relations: vec![writer.relation],
-            has_abort: false,
-        });
-        client.send_request(Route::Leader(DATABASE), &request)
+    client.reserve_space(writer.writer_epoch, 1 << 20).unwrap();
+    client.set_quota(DATABASE, Some(PAGE_SIZE as u64)).unwrap();
+    let mut fetch_state = |writer_epoch| {
+        let (_, renewal) = client.send_heartbeat(writer_epoch, Vec::new()).unwrap();
+        renewal.space.state
     };
-    let (first_lsn, second_lsn) = (last_lsn.next(), last_lsn.next().next());
-    let refusal = get_refusal(admit_backlog(first_lsn, budget_page_count + 1));
-    assert_eq!(refusal, StoreError::StoreFull);
-    admit_backlog(first_lsn, budget_page_count).unwrap();
-    assert_eq!(
-        get_refusal(admit_backlog(second_lsn, 5)),
-        StoreError::StoreFull
-    );
+    assert_eq!(fetch_state(writer.writer_epoch), SpaceState::OverQuota);
 
-    // The followers learn of the admission from the leader's periodic reports.
-    std::thread::sleep(STALL_DURATION);
-    let leader = create_client(&cluster).find_leader(DATABASE).unwrap();
-    cluster.stop_node(leader.0 as usize);
-    assert_eq!(
-        get_refusal(admit_backlog(second_lsn, 5)),
-        StoreError::StoreFull
-    );
-    // The admitted backlog is not charged again, and a drop that covers its backlog has its own budget.
-    admit_backlog(first_lsn, budget_page_count).unwrap();
-    admit_backlog(second_lsn, 4).unwrap();
-    writer.submit_pages(1);
-    let relation = writer.relation;
-    writer.append_records(vec![Record::DropRelation { relation }]);
+    (0..3).for_each(|node| restart_without_space(&mut cluster, node));
+    assert_eq!(fetch_state(writer.writer_epoch), SpaceState::Full);
+    writer.append_pages(4);
+    writer.verify_replicas(0..3);
+
+    client.release_read_lease(writer.writer_epoch).unwrap();
+    client.attach_writer(DATABASE, WriterId(99), true).unwrap();
+    assert!(matches!(
+        get_refusal(client.reserve_space(writer.writer_epoch, 0)),
+        StoreError::EpochEnded { .. }
+    ));
+    let status = client.get_database_status(DATABASE).unwrap().unwrap();
+    let expected = SpaceLimits {
+        quota_bytes: Some(PAGE_SIZE as u64),
+        reserved_bytes: 1 << 20,
+    };
+    assert_eq!(status.space_limits, expected);
+    assert!((0..3).all(|node| {
+        cluster
+            .get_node(node)
+            .get_status()
+            .full_databases
+            .is_empty()
+    }));
 }
 
 #[test]

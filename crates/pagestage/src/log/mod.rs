@@ -73,10 +73,6 @@ shared_struct! {
         /// The LSN of the record at position 0, minus one.
         base_lsn: AtomicU64,
         is_closed: AtomicU32,
-        /// Nonzero while the store refuses pages for lack of space.
-        is_store_full: AtomicU32,
-        /// The last record that a full store is asked to accept without a drop behind it.
-        admission_lsn: AtomicU64,
         /// The id of the store node that sent the last acknowledgement plus one, or zero.
         leader: AtomicU64,
         record_appended: CacheAligned<Event>,
@@ -198,15 +194,6 @@ impl NodeLog {
             })
     }
 
-    pub(crate) fn is_store_full(&self) -> bool {
-        self.state.is_store_full.load(Acquire) != 0
-    }
-
-    /// Asks a full store to accept the records that have been appended.
-    pub(crate) fn request_admission(&self) {
-        (self.state.admission_lsn).fetch_max(self.get_last_lsn().0, Release);
-    }
-
     /// Returns the store node that sent the last acknowledgement.
     pub(crate) fn get_leader(&self) -> Option<StoreNodeId> {
         let id = self.state.leader.load(Acquire).checked_sub(1)?;
@@ -220,28 +207,13 @@ impl NodeLog {
         }
     }
 
-    /// Reserves one chunk for a drop or an abort. On a full store, refused pages
-    /// occupy all foreground capacity, and only such a record gets them accepted (R5).
-    pub(crate) fn reserve_for_removal(
-        &self,
-        process: &ProcessHandle,
-        timeout: Duration,
-    ) -> Result<Reservation<'_>, LogError> {
-        match self.reserve(process, LogClass::Foreground, 1, timeout) {
-            Err(LogError::TimedOut) if self.is_store_full() => {
-                self.reserve(process, LogClass::Bulk, 1, Duration::ZERO)
-            }
-            result => result,
-        }
-    }
-
     /// Reserves one chunk for an abort, without waiting.
     pub(crate) fn reserve_for_abort(
         &self,
         process: &ProcessHandle,
     ) -> Result<Reservation<'_>, LogError> {
         self.reserve(process, LogClass::Abort, 1, Duration::ZERO)
-            .or_else(|_| self.reserve_for_removal(process, Duration::ZERO))
+            .or_else(|_| self.reserve(process, LogClass::Foreground, 1, Duration::ZERO))
     }
 
     /// Reserves capacity for `record` and appends it.

@@ -1,14 +1,13 @@
 //! The service's threads that send the log to the store.
 
 use std::io;
-use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use pagestage_client::{ClientError, LogAppender, Waker};
-use pagestage_proto::{DecodeError, Lsn, Record};
+use pagestage_proto::{DecodeError, Record};
 
 use super::NodeLog;
 use super::reader::LogReader;
@@ -122,9 +121,7 @@ fn send_records(
     mut filter_record: impl FnMut(&mut Record),
 ) -> Result<(), LogWriterError> {
     let can_submit = |appender: &LogAppender| {
-        // On a full store, the capacity of the log bounds the batches.
-        (appender.count_in_flight_batches() < MAX_IN_FLIGHT_BATCHES || appender.is_store_full())
-            && log.has_unread_record()
+        appender.count_in_flight_batches() < MAX_IN_FLIGHT_BATCHES && log.has_unread_record()
     };
     while !log.is_closed() {
         if can_submit(&appender) {
@@ -151,13 +148,7 @@ fn send_records(
             }
             ACKNOWLEDGEMENT_TIMEOUT
         };
-        appender.set_admission_lsn(Lsn(log.state.admission_lsn.load(SeqCst)));
         let durable_lsn = appender.wait_for_progress(timeout, Some(&notifier.waker))?;
-        // Every append reads this cache line, so it is written only after a change.
-        let is_store_full = u32::from(appender.is_store_full());
-        if log.state.is_store_full.load(SeqCst) != is_store_full {
-            log.state.is_store_full.store(is_store_full, SeqCst);
-        }
         if durable_lsn > log.get_durable_lsn() {
             if let Some(leader) = appender.get_leader() {
                 log.set_leader(leader);

@@ -16,6 +16,7 @@ impl StorageManager {
     /// To build into a relation that was already created, set [`BuildOptions::replace`]. The
     /// existing generation is untouched until the commit, and after an abort (F5).
     pub fn begin_build(&self, number: RelationNumber, options: BuildOptions) -> Result<Build> {
+        self.inner.try_acquire_growth(0)?;
         let relation = self
             .inner
             .call_service(Request::BeginBuild { number, options })?

@@ -21,6 +21,7 @@ impl StorageManager {
     /// Creates the fork if needed, and grows it with zero pages to at least `block_count`.
     ///
     /// A staged relation is refused growth beyond the quota or the free space, and is unchanged.
+    /// So is a permanent one on a full store, or at the database's quota (Q3).
     pub fn zero_extend(&self, relation: RelationId, fork: Fork, block_count: u32) -> Result<()> {
         self.inner
             .grow_fork(relation, fork, |_| block_count.into())
@@ -148,6 +149,9 @@ impl Attachment {
                 return Ok(Attempt::Done(Growth::Done { old_block_count }));
             }
             let is_size_set = if let Some(lock) = &extension_lock {
+                if !self.try_acquire_growth((block_count - old_block_count).into())? {
+                    return Ok(Attempt::GrantSpent);
+                }
                 if !lock.extend_fork(fork, block_count)? {
                     return Ok(Attempt::LogFull { page_count: 1 });
                 }

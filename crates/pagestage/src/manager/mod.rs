@@ -10,6 +10,7 @@ mod relations;
 mod remote;
 mod remote_build;
 mod retained;
+mod space;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -88,6 +89,8 @@ enum Attempt<T> {
     LogFull {
         page_count: usize,
     },
+    /// The operation needs the store's next grant of space (Q4).
+    GrantSpent,
 }
 
 impl std::fmt::Debug for StorageManager {
@@ -205,18 +208,6 @@ impl StorageManager {
             || self.inner.check_wait(),
             |timeout| node.log.wait_for_free_chunks(page_count, timeout),
         )
-    }
-
-    /// Returns whether the store refuses the node's pages for lack of space. A drop can end that
-    /// state, so the host must not delay it with [`Self::wait_for_log_space`] (R5).
-    pub fn is_store_full(&self) -> bool {
-        self.inner.node.log.is_store_full()
-    }
-
-    /// Asks a full store to accept the records that are in the node's log, because a drop cannot be
-    /// logged before they are durable. The store has a limited budget for that (R5).
-    pub fn request_log_admission(&self) {
-        self.inner.node.log.request_admission();
     }
 
     /// Returns a counter that grows by each page that this attachment reads from the store, and
@@ -417,6 +408,7 @@ impl Attachment {
             match attempt {
                 Ok(Attempt::Done(value)) => return Ok(value),
                 Ok(Attempt::LogFull { page_count }) => self.wait_for_log_capacity(page_count)?,
+                Ok(Attempt::GrantSpent) => self.wait_for_grant()?,
                 // S2: other threads of the process hold every descriptor.
                 Err(Error::Io { errno, .. }) if is_descriptor_limit(errno) => {
                     self.check_wait()?;

@@ -181,6 +181,9 @@ impl Attachment {
     ) -> Result<Attempt<()>> {
         let (log, relation) = (&self.node.log, fence.access.relation);
         for chunk in pages.chunks(log.get_max_record_pages(LogClass::Foreground)) {
+            if !self.try_acquire_write(chunk.len()) {
+                return Ok(Attempt::GrantSpent);
+            }
             let end = next_block.0 + chunk.len() as u32;
             let cached_write =
                 (self.page_cache).begin_write(ForkId { relation, fork }, next_block.0..end);

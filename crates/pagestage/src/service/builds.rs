@@ -148,7 +148,9 @@ fn choose_abort_reason(error: &Error) -> AbortReason {
         Error::WorkersActive { .. } => AbortReason::Requested,
 
         Error::NodeStopped { .. } => AbortReason::EpochEnded,
-        Error::Store(StoreError::StoreFull) => AbortReason::StoreFull,
+        Error::Store(StoreError::StoreFull) | Error::DatabaseQuotaExceeded => {
+            AbortReason::StoreFull
+        }
         _ => AbortReason::StoreRefused,
     }
 }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use pagestage_client::{ClientError, StoreClient};
+use pagestage_client::{ClientError, LeaseRenewal, StoreClient};
 use pagestage_proto::StoreError;
 
 use super::Core;
@@ -38,15 +38,18 @@ pub(super) fn send_heartbeats(core: &Core) -> Result<()> {
     client.set_interrupt_check(move || log.is_closed());
     // Reads wait for the first heartbeat.
     let mut delay = Duration::ZERO;
+    let mut has_reservation = false;
     while !node.wait_for_stop(std::mem::replace(&mut delay, HEARTBEAT_INTERVAL)) {
         pagestage_fault::hit("manager.heartbeat.before_send");
         let send_time = get_boot_time();
         match (core.submitted_log).renew_read_lease(&mut client, core.list_builds()) {
-            Ok(controls) => {
+            Ok(LeaseRenewal { controls, space }) => {
+                node.set_space_grant(space);
                 node.renew_read_lease(send_time);
                 for (build, control) in controls {
                     core.apply_control(build, control);
                 }
+                has_reservation = has_reservation || reserve_space(core, &mut client);
             }
             Err(
                 error @ (ClientError::Store(StoreError::EpochEnded { .. })
@@ -59,6 +62,17 @@ pub(super) fn send_heartbeats(core: &Core) -> Result<()> {
         send_histories(core, &mut client);
     }
     Ok(())
+}
+
+/// Returns whether the store has logged the node's reservation (Q1).
+fn reserve_space(core: &Core, client: &mut StoreClient) -> bool {
+    let config = &core.node.config;
+    let reserved_size = config.log.foreground_capacity
+        + config.log.bulk_capacity
+        + config.host_reservation.unwrap_or_default();
+    (client.reserve_space(core.submitted_log.get_writer(), reserved_size.0))
+        .inspect_err(|error| tracing::debug!(%error, "cannot reserve space"))
+        .is_ok()
 }
 
 /// Keeps the histories for the next call if the store does not confirm them.

@@ -78,7 +78,8 @@ impl Core {
     }
 
     pub(super) fn drop_relation(&self, caller: Caller<'_>, relation: RelationId) -> Result<()> {
-        let reserve = |timeout| self.node.log.reserve_for_removal(&self.process, timeout);
+        let reserve =
+            |timeout| (self.node.log).reserve(&self.process, LogClass::Foreground, 1, timeout);
         let reservation = (self.find_built(relation)?.1 == Persistence::Permanent)
             .then(|| self.node.wait_for_log(|| caller.check_wait(), reserve))
             .transpose()?;

@@ -68,6 +68,8 @@ impl Core {
             let detail = "the upload is not prepared, or the build is not an empty, streamed one";
             return Err(create_incomplete_error(build, detail));
         }
+        let fork_sizes = upload.fork_sizes.into_iter().flatten();
+        node.check_database_quota(fork_sizes.map(u64::from).sum())?;
         build.set_phase(BuildPhase::Fencing);
         let mut attempts = ExclusiveAttempts::new(node, &self.process, build.index);
         let commit_lsn = loop {

@@ -42,6 +42,9 @@ const MIN_SPLIT_EXTENT_PAGES: usize = 128;
 /// A pass before `finish` has at most this many extents per worker, because `finish` waits for it.
 const EARLY_EXTENTS_PER_WORKER: usize = 4;
 
+/// How long a pass before `finish` waits for a full store, because `finish` waits for that pass.
+const EARLY_STORE_FULL_TIMEOUT: Duration = Duration::from_millis(500);
+
 /// The pause between two searches for quiet extents is at least this multiple of one search.
 const SEARCH_PAUSE_FACTOR: u32 = 20;
 
@@ -179,7 +182,10 @@ impl<'a> PageSender<'a> {
         let uploader = self.take_uploader(node.config.upload.extent_page_count);
         let result = uploader.and_then(|mut uploader| {
             uploader.delete_obsolete_extents(&pages.0);
+            let timeout = node.config.upload.store_full_timeout;
+            uploader.set_store_full_timeout(timeout.min(EARLY_STORE_FULL_TIMEOUT));
             let result = self.upload_pages(&mut uploader, &pages);
+            uploader.set_store_full_timeout(timeout);
             self.early_uploader = Some(uploader);
             result
         });
@@ -196,22 +202,12 @@ impl<'a> PageSender<'a> {
         Ok(Duration::ZERO)
     }
 
-    /// Waits until the store has the build's `BeginBuild` record. If that follows pages that a full
-    /// store refuses, it fails after `store_full_timeout`.
+    /// Waits until the store has the build's `BeginBuild` record.
     pub fn wait_for_begin_record(&self) -> Result<()> {
         let (node, build) = (&self.core.node, self.build);
-        let admission_time = Cell::new(Instant::now());
         let check_wait = || {
-            build.check_running(node)?;
-            if !node.log.is_store_full() {
-                admission_time.set(Instant::now());
-                build.set_wait_reason(Some(WaitReason::Store));
-            } else if admission_time.get().elapsed() < node.config.upload.store_full_timeout {
-                build.set_wait_reason(Some(WaitReason::StoreFull));
-            } else {
-                return Err(StoreError::StoreFull.into());
-            }
-            Ok(())
+            build.set_wait_reason(Some(WaitReason::Store));
+            build.check_running(node)
         };
         let result = node.wait_for_log(check_wait, |timeout| {
             node.log.wait_until_durable(build.begin_lsn, timeout)

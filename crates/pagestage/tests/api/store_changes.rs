@@ -5,43 +5,21 @@ use std::time::{Duration, Instant};
 use bytesize::ByteSize;
 use pagestage_client::{Route, StoreClient};
 use pagestage_proto::admin::AdminRequest;
-use pagestage_proto::{StoreNodeId, WaitReason, WriterId};
+use pagestage_proto::{SpaceState, StoreError, StoreNodeId, WaitReason, WriterId};
 
 use crate::assert_error;
 use crate::support::*;
 
 #[test]
-fn a_build_that_begins_behind_refused_pages_aborts_at_the_timeout() {
-    for mode in [
-        PublishMode::Fenced,
-        PublishMode::Streamed,
-        PublishMode::Overlapped,
-    ] {
-        let (node, _) = start_node_with_refused_page(mode, Duration::from_millis(200));
-        finish_on_full_store(&node, node.stage_build(NUMBER, 30));
-    }
-}
-
-#[test]
-fn the_abort_of_a_build_that_the_store_lacks_admits_no_refused_page() {
-    let (node, table) =
-        start_node_with_refused_page(PublishMode::Streamed, Duration::from_millis(200));
-    finish_on_full_store(&node, node.stage_build(NUMBER, 30));
-    // The log writer repeats its request several times in this interval.
-    std::thread::sleep(Duration::from_secs(3));
-    assert_eq!(node.read_published(table.number, MAIN), Some(vec![1]));
-
-    node.manager.drop_relation(table).unwrap();
-    node.manager.flush_log().unwrap();
-    assert_eq!(node.read_published(table.number, MAIN), None);
-}
-
-/// A known issue: see `journal/bugs/overlapped-build-doubles-timeout.md`.
-#[test]
-#[should_panic(expected = "finish waited longer than store_full_timeout")]
-fn known_issue_overlapped_build_doubles_its_timeout() {
+fn an_overlapped_build_waits_for_a_full_store_only_once() {
     let timeout = Duration::from_secs(8);
-    let (node, _) = start_node_with_refused_page(PublishMode::Overlapped, timeout);
+    let cluster = TestCluster::start_with_config(1, |config| {
+        config.bulk.min_free_space = ByteSize::pib(1024);
+    });
+    let node = TestNode::start_with_cluster(cluster, |config| {
+        config.publish.mode = PublishMode::Overlapped;
+        config.upload.store_full_timeout = timeout;
+    });
     let build = node.stage_build(NUMBER, 512);
     wait_until(
         || match node.manager.list_builds().unwrap()[0].wait_reason {
@@ -51,26 +29,8 @@ fn known_issue_overlapped_build_doubles_its_timeout() {
     );
     let start_time = Instant::now();
     finish_on_full_store(&node, build);
-    assert!(
-        start_time.elapsed() < timeout + Duration::from_secs(1),
-        "finish waited longer than store_full_timeout"
-    );
-}
-
-/// Returns a node whose full store has refused version 2 of the returned relation's only page.
-fn start_node_with_refused_page(mode: PublishMode, timeout: Duration) -> (TestNode, RelationId) {
-    let mut node = TestNode::start_with_cluster(TestCluster::start(1), |config| {
-        config.publish.mode = mode;
-        config.upload.store_full_timeout = timeout;
-    });
-    let report = node.stage_build(RelationNumber(1), 1).finish(|_| Ok(()));
-    let table = report.unwrap().relation;
-    node.cluster.stop_node(0);
-    node.cluster.get_config_mut(0).replication.min_free_space = ByteSize::pib(1024);
-    node.cluster.start_node(0);
-    write_pages(&node.manager, table, 0..1, 2).unwrap();
-    wait_until(|| node.manager.is_store_full().then_some(()).ok_or(()));
-    (node, table)
+    // Two timeouts would take 16 s.
+    assert!(start_time.elapsed() < timeout * 7 / 4);
 }
 
 fn finish_on_full_store(node: &TestNode, build: Build) {
@@ -80,64 +40,78 @@ fn finish_on_full_store(node: &TestNode, build: Build) {
     assert!(format!("{error:?}").contains("StoreFull"), "{error:?}");
 }
 
+fn wait_for_space_state(node: &TestNode, expected: SpaceState) {
+    wait_until(|| match node.manager.get_space_state() {
+        state if state == expected => Ok(()),
+        state => Err(state),
+    });
+}
+
+fn restart_store_without_space(node: &mut TestNode) {
+    node.cluster.stop_node(0);
+    node.cluster.get_config_mut(0).replication.min_free_space = ByteSize::pib(1024);
+    node.cluster.start_node(0);
+    wait_for_space_state(node, SpaceState::Full);
+}
+
 #[test]
-fn a_full_store_logs_a_drop_and_an_abort_that_follow_refused_pages() {
+fn a_full_store_refuses_growth_and_logs_writes_drops_and_aborts() {
     const LOG_PAGE_COUNT: u32 = 24;
     let mut node = TestNode::start_with_cluster(TestCluster::start(1), |config| {
         config.log.foreground_capacity = convert_to_size(LOG_PAGE_COUNT.into())
     });
-    let [table, small_index, large_index] =
-        [(1, 30), (2, 1), (3, 30)].map(|(number, page_count)| {
-            let build = node.stage_build(RelationNumber(number), page_count);
-            build.finish(|_| Ok(())).unwrap().relation
-        });
+    let [table, index] = [(1, 30), (2, 1)].map(|(number, page_count)| {
+        let build = node.stage_build(RelationNumber(number), page_count);
+        build.finish(|_| Ok(())).unwrap().relation
+    });
     let build = node.stage_build(NUMBER, 1);
-    node.manager.flush_log().unwrap();
-    node.cluster.stop_node(0);
-    node.cluster.get_config_mut(0).replication.min_free_space = ByteSize::pib(1024);
-    node.cluster.start_node(0);
-    let mut client = StoreClient::new(&node.config.store).unwrap();
-    let fill_log = |version| {
-        for block in 0..LOG_PAGE_COUNT {
-            write_pages(&node.manager, table, block..block + 1, version).unwrap();
-            // Separate batches also exceed the log writer's limit on those in flight.
-            std::thread::sleep(std::time::Duration::from_millis(5));
-        }
-    };
+    restart_store_without_space(&mut node);
 
-    fill_log(4);
-    node.manager.drop_relation(small_index).unwrap();
-    wait_until(|| {
-        node.read_published(small_index.number, MAIN)
-            .map_or(Ok(()), Err)
-    });
-    let durable_lsn = node.manager.flush_log().unwrap();
-
-    // Without a drop behind them, pages stay refused.
-    fill_log(2);
-    std::thread::sleep(std::time::Duration::from_secs(1));
+    let error = Error::Store(StoreError::StoreFull);
     assert_eq!(
-        client.get_latest_lsn(node.config.database).unwrap(),
-        durable_lsn
+        node.manager.zero_extend(table, MAIN, 31),
+        Err(error.clone())
     );
-    node.manager.drop_relation(large_index).unwrap();
-    wait_until(|| {
-        node.read_published(large_index.number, MAIN)
-            .map_or(Ok(()), Err)
-    });
-    node.manager.flush_log().unwrap();
-
-    fill_log(3);
+    let result = (node.manager).begin_build(RelationNumber(3), BuildOptions::default());
+    assert_eq!(result.err(), Some(error));
+    for version in [2, 3] {
+        write_pages(&node.manager, table, 0..LOG_PAGE_COUNT, version).unwrap();
+    }
+    node.manager.drop_relation(index).unwrap();
     let build_id = build.id();
     drop(build);
     assert!(matches!(
         node.get_outcome(build_id),
         BuildOutcome::Aborted(_)
     ));
+    node.manager.flush_log().unwrap();
+    assert_eq!(node.read_published(index.number, MAIN), None);
     assert_eq!(
         node.read_published(table.number, MAIN).unwrap(),
         [&[3; 24][..], &[1; 6]].concat()
     );
+}
+
+#[test]
+fn a_quota_refuses_growth_and_a_larger_build_until_a_drop() {
+    let node = TestNode::start_with_cluster(TestCluster::start(1), |_| {});
+    let mut client = StoreClient::new(&node.config.store).unwrap();
+    let [table, index] = [1, 2].map(|number| {
+        let build = node.stage_build(RelationNumber(number), 30);
+        build.finish(|_| Ok(())).unwrap().relation
+    });
+    let quota_bytes = convert_to_size(60).0;
+    (client.set_quota(node.config.database, Some(quota_bytes))).unwrap();
+    wait_for_space_state(&node, SpaceState::OverQuota);
+    let result = node.manager.zero_extend(table, MAIN, 31);
+    assert_eq!(result, Err(Error::DatabaseQuotaExceeded));
+
+    node.manager.drop_relation(index).unwrap();
+    wait_for_space_state(&node, SpaceState::Available);
+    let error = node.stage_build(NUMBER, 31).finish(|_| Ok(())).unwrap_err();
+    assert_eq!(error, Error::DatabaseQuotaExceeded);
+    node.stage_build(NUMBER, 20).finish(|_| Ok(())).unwrap();
+    node.manager.zero_extend(table, MAIN, 31).unwrap();
 }
 
 #[test]

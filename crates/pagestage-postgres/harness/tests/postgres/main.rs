@@ -17,6 +17,7 @@ mod differential;
 mod distribution;
 mod drops;
 mod file_checks;
+mod full_store;
 mod gist_builds;
 mod index_moves;
 mod initialization;

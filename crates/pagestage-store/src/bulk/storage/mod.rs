@@ -91,6 +91,8 @@ impl StoredBuild {
 pub(super) struct ExtentStorage {
     directory: PathBuf,
     min_free_bytes: u64,
+    /// The free space that the databases' reservations keep from extents (Q1).
+    pub protected_bytes: AtomicU64,
     quota_bytes: u64,
     /// The size of the extents that are being appended.
     appending_bytes: AtomicU64,
@@ -118,6 +120,7 @@ impl ExtentStorage {
         Ok(Self {
             directory: directory.to_owned(),
             min_free_bytes: config.min_free_space.0,
+            protected_bytes: AtomicU64::new(0),
             quota_bytes: config.quota.map_or(u64::MAX, |quota| quota.0),
             appending_bytes: AtomicU64::new(0),
             builds: RwLock::new(builds.collect()),
@@ -146,7 +149,9 @@ impl ExtentStorage {
     /// Returns the bytes of new extents that the quota and the file system admit.
     pub fn measure_available_bytes(&self) -> u64 {
         let free_bytes = crate::disk::measure_free_bytes(&self.directory).unwrap_or(u64::MAX);
-        (free_bytes.saturating_sub(self.min_free_bytes))
+        let min_free_bytes =
+            (self.min_free_bytes).max(self.protected_bytes.load(Ordering::Relaxed));
+        (free_bytes.saturating_sub(min_free_bytes))
             .min(self.quota_bytes.saturating_sub(self.get_stored_bytes()))
     }
 

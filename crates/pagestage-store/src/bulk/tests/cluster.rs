@@ -81,6 +81,8 @@ pub struct ScriptedLog {
     pub replica_answers: HashMap<StoreNodeId, (HistoryId, BuildExtents)>,
     /// No quorum confirms the history of the replicas.
     pub is_history_lost: bool,
+    /// The nodes have no space for logged pages.
+    pub is_full: bool,
 }
 
 struct NodeView {
@@ -110,6 +112,10 @@ impl ClusterView for NodeView {
                 )
             })
         })
+    }
+
+    fn is_log_full(&self) -> bool {
+        self.log.lock().is_full
     }
 
     fn confirm_history(&self, _: DatabaseId) -> Result<(), StoreError> {

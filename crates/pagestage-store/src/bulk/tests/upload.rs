@@ -170,6 +170,9 @@ fn full_store_fails_the_upload_and_serves_reads() {
         ..UploadConfig::default()
     };
     let mut pacer = CreditPacer::new(cluster.create_client(), &config, BUILD, Arc::default());
+    // Logged pages do not count against the quota of extents.
+    pacer.acquire(4 << 20).unwrap();
+    cluster.log.lock().is_full = true;
     assert!(matches!(
         pacer.acquire(64 << 20),
         Err(UploadError::StoreFull(_))

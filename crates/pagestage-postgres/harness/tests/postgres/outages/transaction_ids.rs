@@ -184,38 +184,6 @@ fn successor_assigns_no_id_until_the_store_has_its_skip() -> Result<()> {
 }
 
 #[test]
-fn full_store_gives_a_drop_an_id() -> Result<()> {
-    let testbed = Testbed::start("autovacuum = off")?;
-    let mut session = testbed.connect()?;
-    session.run_script(
-        "CREATE SCHEMA old; CREATE TABLE old.events (id int); CREATE TABLE events (id int);
-         CREATE TABLE audited (id int); CREATE TABLE audit (id int) TABLESPACE pg_default",
-    )?;
-    session.run_statement(
-        "CREATE FUNCTION audit_ddl() RETURNS event_trigger LANGUAGE plpgsql
-         AS 'BEGIN INSERT INTO audit VALUES (1); END'",
-    )?;
-    session.run_script(
-        "CREATE EVENT TRIGGER audit ON ddl_command_start WHEN TAG IN ('DROP TABLE')
-         EXECUTE FUNCTION audit_ddl(); CHECKPOINT",
-    )?;
-    restart_store_without_space(&testbed)?;
-    session.run_statement("SET statement_timeout = '60s'")?;
-    for statement in ["DROP SCHEMA old CASCADE", "DROP TABLE audited"] {
-        exhaust_ids(&testbed, &mut session)?;
-        session.run_statement(statement)?;
-    }
-
-    // The drop has its ID, and waits for the lock of a writer that has none.
-    session.run_script("SET event_triggers = off; BEGIN; SELECT txid_current()")?;
-    let mut monitor = testbed.connect()?;
-    exhaust_ids(&testbed, &mut monitor)?;
-    let writer = start_waiting(&testbed, &mut monitor, "INSERT INTO events VALUES (1)")?;
-    session.run_script("DROP TABLE events; COMMIT")?;
-    writer.join()
-}
-
-#[test]
 fn wait_for_an_id_ends_at_a_cancel_a_timeout_and_an_exit() -> Result<()> {
     let testbed = Testbed::start("autovacuum = off")?;
     let [mut session, mut deferred, mut owner] = [(); 3].map(|()| testbed.connect().unwrap());
@@ -353,7 +321,7 @@ fn wait_for_an_id_blocks_no_read() -> Result<()> {
     session.run_script(
         "CREATE TABLE accounts AS SELECT generate_series(1, 10) id; CREATE SEQUENCE numbers; CHECKPOINT",
     )?;
-    restart_store_without_space(&testbed)?;
+    testbed.begin_outage()?;
     exhaust_ids(&testbed, &mut session)?;
     session.run_statement("SET statement_timeout = '60s'")?;
     for statement in [

@@ -275,31 +275,6 @@ fn standbys_keep_their_slots_after_an_override_without_a_loss() -> Result<()> {
 }
 
 #[test]
-fn restore_on_a_full_store_leaves_the_primary_running() -> Result<()> {
-    let (mut testbed, mut session) = start_with_items("")?;
-    session.run_statement("CHECKPOINT")?;
-    testbed.restart_store_with_min_free_space("1 PiB")?;
-    let successor = Server::new(testbed.directory.get_path().join("successor"))?;
-    let [old_location, new_location] =
-        [&testbed.server, &successor].map(|server| server.get_directory().join("tablespace"));
-    let result = run_command(testbed.create_restore_command(&successor).arg(format!(
-        "--tablespace-mapping={}={}",
-        old_location.display(),
-        new_location.display()
-    )));
-    assert_fails_with(result, "lower replication.min_free_space");
-    assert_eq!(session.count_rows("items")?, ITEM_COUNT);
-    assert_eq!(testbed.server.count_resets(), 0);
-
-    // The remedy that needs no primary.
-    testbed.server.kill()?;
-    testbed.restart_store_with_min_free_space("1 MiB")?;
-    testbed.replace_files()?;
-    testbed.server.start()?;
-    testbed.connect()?.run_statement("DROP TABLE items")
-}
-
-#[test]
 fn standby_whose_last_record_is_a_reclaimed_segment_switch_keeps_its_slots() -> Result<()> {
     let (testbed, mut primary) = start_with_items("autovacuum = off\ncheckpoint_timeout = 1d")?;
     let mut standby = testbed.start_standby("standby", "")?;

@@ -81,20 +81,6 @@ fn promotion_whose_last_wal_raises_a_setting_ends_with_a_primary() -> Result<()>
 }
 
 #[test]
-fn promotion_on_a_full_store_leaves_the_primary_running() -> Result<()> {
-    let (testbed, mut primary) = start_with_items("")?;
-    primary.run_statement("CHECKPOINT")?;
-    let standby = testbed.start_standby("standby", "")?;
-    testbed.restart_store_with_min_free_space("1 PiB")?;
-    expect_refused_promotion(&standby)?;
-    assert!(standby.read_log().contains("has no space"));
-    testbed.restart_store_with_min_free_space("1 MiB")?;
-    primary.run_statement("DELETE FROM items WHERE id > 10")?;
-    assert_eq!(testbed.server.count_resets(), 0);
-    Ok(())
-}
-
-#[test]
 fn promotion_that_cannot_write_its_state_leaves_the_primary_running() -> Result<()> {
     let (testbed, mut primary) = start_with_items("")?;
     let standby = testbed.start_standby("standby", "")?;

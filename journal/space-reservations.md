@@ -1,0 +1,30 @@
+# Reserving space before accepting work
+
+## Problem
+
+A full store refused pages in the writer's log. The log is acknowledged in order, so everything behind such a page waited: commits, checkpoints, recovery and the drop that would free the space.
+[Two budgets](full-store.md), reserved transaction IDs and a search for sessions that wait for a lock let some drops through. Eight known issues remained, because each kind of work needed its own path.
+
+## Decision
+
+The refusal moved to the last point at which work can still fail: the start of a statement, and its reads and extensions. The log accepts everything else, and a node keeps space free for that (Q1 to Q6).
+These options were reasoned about, and only the chosen ones were built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where is the reserve? | It is a number, which a node subtracts from its free space. | Preallocated files would also hold against other programs. They cost over 1 GiB for each replica of a default server, need reuse in place for the Raft log and the images, and fail on copy-on-write file systems. |
+| Who refuses? | The writer, by the state in each heartbeat's answer. | The leader sees only pages, which are too late to fail. |
+| What bounds the work between two measurements? | A grant with each heartbeat. | A state alone is up to a second old, in which a load writes more than the margin of a small disk. A request for each extension adds a round trip. |
+| What stops a writer that ignores its grants? | Nothing, once it has a reservation. | A floor in the log brings the waiting drop back, exactly when it is needed. |
+| What does a quota count? | The uncompressed live relations. | Stored bytes include history and garbage, so a drop would help only five minutes later, and the limit would depend on compaction. |
+| May a deletion use the reserve? | No. It has a margin of its own above the reserve. | One `DELETE` can write as much as its table holds. |
+| Is a base copy part of the reservation? | No. It counts as a deletion, and a start continues with the previous copy if it fails. | Its size is unknown before it is written. |
+
+The cap of a sixteenth of the disk lets a default server, which reserves 1.2 GiB, run on a file system of 200 MiB. There the reserve is smaller than the worst case.
+The cap first counted the whole file system. A few test servers would then have found a shared disk of 252 GiB full with 13 GiB free, so it now omits the files of other programs.
+
+Two smaller faults had other causes. Logged pages now need only the log's space, and not that for extents. A pass before `finish` waits half a second for a full store, and not the whole timeout.
+
+## What remains
+
+If another program takes the last byte of a disk, including the space that the node releases, the node cannot write. The replay at a start and the creation of a replica then still wait.
