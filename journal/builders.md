@@ -100,7 +100,7 @@ That test found the unequal installations above. The default has been `auto` sin
 ## The size of the seeded run
 
 Ten seeded rebuilds on builders took over 4 minutes and 7.8 GB. Each job replays all WAL since the last checkpoint, and the writers added a tenth to it during each job, so a job's start grew from 1 s to 19 s.
-Checkpoints every 2 s ended that growth, but the writers still added 30 MB a second to the store. They now keep each transaction open for 400 ms.
+Checkpoints every 2 s ended that growth, but the writers still added 30 MB a second to the store. A delay of 400 ms in each transaction made the run small, but left it about ten transactions a second, so it was removed again.
 A primary could request a checkpoint before a job, but an immediate one would cost its queries an unmeasured amount, so it does not.
 
 One seeded run ended in a deadlock, and its log is lost. The unpatched server reproduces one that fits: `REINDEX` locks the partitions in turn, and a writer has locked them in the other order.

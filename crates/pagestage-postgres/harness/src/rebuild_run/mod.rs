@@ -30,9 +30,6 @@ const SETTINGS: &str = "
     wal_retrieve_retry_interval = 100ms";
 const WRITER_COUNT: i32 = 4;
 const IDS_PER_WRITER: i32 = 600;
-/// A job lasts seconds, and unrestricted writers would add 30 MB to the run's directory in each.
-/// The delay is inside each transaction, so that the builder's snapshots still see running ones.
-const BUILDER_TRANSACTION_DELAY: Duration = Duration::from_millis(400);
 const STATISTICS: [&str; 4] = [
     "catch_up_early_rows",
     "catch_up_late_rows",
@@ -167,7 +164,6 @@ pub fn run_rebuilds(options: &RebuildOptions) -> Result<()> {
     let publisher = create_subscribed_tables(&testbed)?;
     let should_stop = AtomicBool::new(false);
     let (server, publisher, should_stop) = (&testbed.server, &publisher, &should_stop);
-    let end_delay = BUILDER_TRANSACTION_DELAY * u32::from(options.builders);
     let totals = thread::scope(|scope| {
         let mut threads = Vec::from_iter((0..=WRITER_COUNT).map(|writer_index| {
             let mut rng = StdRng::seed_from_u64(options.seed ^ (writer_index as u64 + 1) << 32);
@@ -179,7 +175,7 @@ pub fn run_rebuilds(options: &RebuildOptions) -> Result<()> {
             scope.spawn(move || {
                 writers::repeat_until_stopped(server, should_stop, |session| {
                     let table = tables[rng.random_range(0..tables.len())];
-                    writers::run_transaction(server, session, table, &ids, end_delay, &mut rng)
+                    writers::run_transaction(server, session, table, &ids, &mut rng)
                 })
             })
         }));

@@ -2,7 +2,6 @@
 
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use anyhow::Result;
 use postgres::error::SqlState;
@@ -30,14 +29,12 @@ pub fn repeat_until_stopped(
     Ok(())
 }
 
-/// Runs one random transaction on the rows `ids`, which no other session changes. It stays open for
-/// `end_delay` after its last change.
+/// Runs one random transaction on the rows `ids`, which no other session changes.
 pub fn run_transaction(
     server: &Server,
     session: &mut Session,
     table: &str,
     ids: &RangeInclusive<i32>,
-    end_delay: Duration,
     rng: &mut StdRng,
 ) -> Result<()> {
     let name = format!("'writer {}'", ids.start());
@@ -61,7 +58,6 @@ pub fn run_transaction(
         }
         result?;
     }
-    std::thread::sleep(end_delay);
     let outcome = if rng.random_bool(0.8) {
         "COMMIT"
     } else {

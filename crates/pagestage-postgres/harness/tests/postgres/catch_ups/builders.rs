@@ -166,8 +166,8 @@ fn index_from_a_builder_is_complete_without_the_insertion_log() -> Result<()> {
 #[test]
 fn seeded_rebuilds_on_builders_match_their_tables() -> Result<()> {
     run_rebuilds(&RebuildOptions {
-        rebuilds: 7,
-        seed: 77,
+        rebuilds: 10,
+        seed: 2,
         builders: true,
     })
 }
