@@ -48,6 +48,24 @@ fn seeded_schedules_keep_every_promise() {
     }
 }
 
+fn assert_extra_voters_keep_every_promise(seeds: &str, second_failure_count: u64) {
+    let (exit_code, report) =
+        run_fault_command(&format!("run --extra-voters --seeds {seeds} --timeout 2m"));
+    assert_eq!((exit_code, &report["failed_runs"]), (0, &json!([])));
+    assert_eq!(report["counts"]["second_failures"], second_failure_count);
+}
+
+/// Each of the four live nodes crashes, and one loses its disk. A seeded schedule follows.
+#[test]
+fn six_voters_survive_a_dead_zone_plus_a_crash_or_a_lost_disk() {
+    assert_extra_voters_keep_every_promise("0", 5);
+}
+
+#[test]
+fn four_voters_survive_a_dead_node_plus_a_crash_or_a_lost_disk() {
+    assert_extra_voters_keep_every_promise("1", 4);
+}
+
 #[test]
 fn crash_at_every_fault_point_keeps_every_promise() {
     let (exit_code, report) = run_fault_command("sweep --timeout 2m");

@@ -37,6 +37,9 @@ pub trait Environment {
     /// Returns whether the latest known start time of `node` is on this node's disk.
     fn has_saved_start_time(&self, node: StoreNodeId) -> bool;
 
+    /// Returns the latest known start time of a process of `node`, or zero.
+    fn get_start_time(&self, node: StoreNodeId) -> u64;
+
     /// Returns the nodes in the `members` of this node or of any peer.
     fn list_configured_nodes(&self) -> BTreeSet<StoreNodeId>;
 
@@ -92,6 +95,14 @@ pub enum Bug {
     ReuseWitnessRecord,
     /// A witness keeps its record when it hears from another leader or candidate.
     KeepRecordUnderOtherLeader,
+    /// An isolation ends with one answer fewer than intersects each majority.
+    HearTooFewVoters,
+    /// A leader counts the acknowledgements of a replaced process until its successor sends a message.
+    CountReplacedProcess,
+    /// The answers of some voters omit the term that an unreachable candidate may have.
+    IgnoreSilentCandidate,
+    /// One voter joins or leaves without a joint configuration.
+    SkipJointConfiguration,
 }
 
 /// One atomic change to a group's log.

@@ -9,9 +9,10 @@ use std::collections::BTreeMap;
 
 use pagestage_proto::{HistoryId, StoreNodeId};
 
+use crate::configuration::Configuration;
 use crate::message::ReplicaSummary;
 use crate::quarantine::Quarantine;
-use crate::storage::{Configuration, LogPosition};
+use crate::storage::LogPosition;
 
 pub(crate) type Summaries<'a> = BTreeMap<StoreNodeId, &'a ReplicaSummary>;
 
@@ -53,9 +54,11 @@ fn has_majority(
     configuration: &Configuration,
     predicate: impl Fn(&ReplicaSummary) -> bool,
 ) -> bool {
-    let voters = &configuration.voters;
-    let voter_summaries = voters.iter().filter_map(|voter| summaries.get(voter));
-    2 * voter_summaries.filter(|summary| predicate(summary)).count() > voters.len()
+    configuration.is_quorum(|voter| {
+        summaries
+            .get(&voter)
+            .is_some_and(|summary| predicate(summary))
+    })
 }
 
 /// Returns whether the group can elect a leader without a fork.
@@ -67,11 +70,17 @@ fn can_elect_leader(summaries: &Summaries, configuration: &Configuration) -> boo
                 || voter.log.last_position < voter.history.get_fork_position()
         };
         let mut voters = (configuration.voters.iter()).filter_map(|voter| summaries.get(voter));
+        let candidate_configuration = (summaries.values())
+            .filter(|summary| summary.history == candidate.history)
+            .map(|summary| &summary.log.configuration)
+            .max_by_key(|configuration| configuration.index)
+            .unwrap_or(configuration);
         candidate.quarantine == Quarantine::Released
             && candidate.has_log
             && (configuration.voters.contains(node) || voters.all(|voter| lacks_fork(voter)))
-            && has_majority(summaries, configuration, |voter| {
-                voter.can_vote_for(candidate)
+            // The candidate does not learn a newer configuration from another history.
+            && [configuration, candidate_configuration].iter().all(|configuration| {
+                has_majority(summaries, configuration, |voter| voter.can_vote_for(candidate))
             })
     })
 }
@@ -137,6 +146,7 @@ mod tests {
             index: 1,
             voters: (0..VOTER_COUNT).map(StoreNodeId).collect(),
             learners: vec![LEARNER],
+            ..Configuration::default()
         };
         ReplicaSummary {
             log: LogSummary {
@@ -229,10 +239,8 @@ mod tests {
         assert_eq!(find_source(&[forked_log, continued_log]), Some(1));
     }
 
-    /// A known issue: see `journal/bugs/overlapping-overrides-stall.md`.
     #[test]
-    #[should_panic(expected = "no fork is planned")]
-    fn known_issue_a_configuration_that_only_another_history_knows_prevents_a_fork() {
+    fn a_configuration_that_only_another_history_knows_prevents_no_fork() {
         // Nodes 0 and 1 are in a fork, and need three of four votes. Only node 3 knows that it has left.
         let mut summaries = [true, true, false, false].map(|is_forked| {
             let mut summary = build_summary(FORK_INDEX, Quarantine::Released, is_forked);

@@ -7,6 +7,8 @@
 //! 2. A quorum has confirmed a leader of another history since the replica last took part in its
 //!    own. That quorum intersects each quorum of the replica's history, which therefore has ended.
 //! 3. It is isolated and has no log, and a peer has a later history.
+//! 4. It is isolated, and each majority has a voter that has committed in one later history. That group
+//!    may need this replica to elect a leader (R19).
 //!
 //! The replica stops at once. Its node then closes it, and opens it again in the new history: as an old
 //! disk if the new history includes its log, and otherwise as an empty one.
@@ -20,7 +22,7 @@ use crate::history::{Fork, History};
 use crate::message::{Body, ReplicaSummary};
 use crate::quarantine::{Quarantine, SUMMARY_LIFETIME_TICKS};
 use crate::storage::{DurableState, LogPosition};
-use crate::{Bug, Environment, LogWrite, Removal, Replica, StoredReplica};
+use crate::{Bug, ELECTION_TICKS, Environment, LogWrite, Removal, Replica, StoredReplica};
 
 /// A participant of a fork, as the source saw it. It joins only if it has not changed since.
 #[derive(Debug, Clone, Copy)]
@@ -177,11 +179,24 @@ impl<E: Environment> Replica<E> {
         }
     }
 
-    pub(crate) fn handle_foreign_summary(&mut self, history: &History) {
+    pub(crate) fn handle_foreign_summary(&mut self, summary: &ReplicaSummary) {
+        let history = &summary.history;
+        let has_committed = |voter| {
+            self.get_answer(voter).is_some_and(|answer| {
+                answer.history == *history && answer.commit_position > history.get_fork_position()
+            })
+        };
+        let is_superseded = || {
+            let configuration = &summary.log.configuration;
+            self.tick_count >= ELECTION_TICKS as u64
+                && history.has_same_creation(self.get_history())
+                && !configuration.voters.is_empty()
+                && configuration.intersects_each_majority(has_committed)
+        };
         // An overridden replica waits for its invitation, which the next incarnation could not accept.
         if self.quarantine == Quarantine::Isolated
             && !self.history_progress.is_overridden
-            && self.is_empty_node(self.config.node_id)
+            && (self.is_empty_node(self.config.node_id) || is_superseded())
             && history.get_id() > self.get_history().get_id()
         {
             self.request_history_change(history.clone(), Entrance::Isolated);

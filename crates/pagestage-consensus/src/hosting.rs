@@ -144,9 +144,9 @@ impl<E: Environment> Replica<E> {
 
     /// Lists the voters that have an entry in their log, if this replica leads and they are a majority.
     pub fn list_majority_with_entries(&self) -> Option<Vec<StoreNodeId>> {
-        let voters = &self.get_configuration().voters;
-        let mut nodes = voters.clone();
+        let configuration = self.get_configuration();
+        let mut nodes = configuration.voters.clone();
         nodes.retain(|node| self.get_match_index(*node) > Some(INITIAL_POSITION.index));
-        (2 * nodes.len() > voters.len()).then_some(nodes)
+        (configuration.is_quorum(|node| nodes.contains(&node))).then_some(nodes)
     }
 }

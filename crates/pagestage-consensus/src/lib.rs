@@ -12,10 +12,11 @@
 //! | `recovery`, `snapshot`, `catch_up` | Opening a replica, and bringing it up to date |
 //! | `quarantine`, `witness`, `start_times` | Restarts with a disk that may be old (R7) |
 //! | `history`, `history_change`, `fork_plan` | Overrides (R13) |
-//! | `election`, `membership` | Who leads and who votes |
+//! | `election`, `configuration`, `membership` | Who leads and who votes |
 //! | `metadata`, `placement`, `hosting` | Which nodes have replicas of each group (R8, R11) |
 
 mod catch_up;
+mod configuration;
 mod election;
 mod environment;
 mod fork_plan;
@@ -40,6 +41,7 @@ mod witness;
 
 use pagestage_proto::StoreNodeId;
 
+pub use configuration::Configuration;
 pub use environment::{Bug, Effect, Environment, LogWrite, ReplicaConfig};
 pub use history::History;
 pub use history_change::Entrance;
@@ -57,9 +59,7 @@ pub use recovery::{
 };
 pub use replica::Replica;
 pub use start_times::{NodeReplaced, StartTimeTable, StartTimes};
-pub use storage::{
-    Configuration, DurableState, LogPosition, Removal, ReplicaStorage, StoredReplica,
-};
+pub use storage::{DurableState, LogPosition, Removal, ReplicaStorage, StoredReplica};
 pub use witness::Witness;
 
 const HEARTBEAT_TICKS: usize = 2;

@@ -1,18 +1,16 @@
 //! A leader's steps towards the members and the leader that the placement names (R7, R8).
 //!
-//! Members change one at a time. A new one starts as a learner and votes only once it has caught
-//! up, and an old one leaves only after that, so the number of complete copies never drops. No step
-//! gives one zone a majority of the voters if another order avoids that (R11).
+//! A new member starts as a learner and votes only once it has caught up, and an old one leaves only
+//! after that, so the number of complete copies never drops. The voters change only through a joint
+//! configuration (R20). No step before the last one puts more voters into one zone (R11).
 
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use pagestage_proto::{StoreNodeId, ZoneMap};
-use raft::eraftpb::{ConfChange, ConfChangeType};
+use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
 
-use crate::storage::Configuration;
-use crate::{ELECTION_TICKS, to_raft_id};
-use crate::{Environment, Replica};
+use crate::configuration::{Configuration, is_majority, subtract_nodes};
+use crate::{Bug, ELECTION_TICKS, Environment, Replica, to_raft_id};
 
 /// Committed entries that a follower may lack and still count as caught up.
 const MAX_CAUGHT_UP_LAG: u64 = 64;
@@ -109,87 +107,99 @@ pub struct Target {
     pub is_current: bool,
 }
 
-/// Returns whether one failure domain has a majority of `voters`.
-fn has_zone_majority(voters: &[StoreNodeId], zones: &ZoneMap) -> bool {
-    (voters.iter()).any(|voter| 2 * zones.count_in_domain(voters, *voter) > voters.len())
+/// One entry that changes a group's members.
+#[derive(Debug, PartialEq, Eq)]
+enum MembershipChange {
+    AddLearner(StoreNodeId),
+    RemoveLearner(StoreNodeId),
+    /// Starts a joint configuration with these new voters.
+    EnterJoint(Vec<StoreNodeId>),
+    LeaveJoint,
 }
 
-fn list_other_nodes(nodes: &[StoreNodeId], node: StoreNodeId) -> Vec<StoreNodeId> {
-    Vec::from_iter(nodes.iter().copied().filter(|other| *other != node))
+impl MembershipChange {
+    fn to_raft_change(&self, current: &Configuration) -> ConfChangeV2 {
+        let mut change = ConfChangeV2::default();
+        let mut add_steps = |change_type, nodes: &[StoreNodeId]| {
+            for node in nodes {
+                change.changes.push(ConfChangeSingle {
+                    change_type,
+                    node_id: to_raft_id(*node),
+                    ..ConfChangeSingle::default()
+                });
+            }
+        };
+        match self {
+            Self::AddLearner(node) => add_steps(ConfChangeType::AddLearnerNode, &[*node]),
+            Self::RemoveLearner(node) => add_steps(ConfChangeType::RemoveNode, &[*node]),
+            Self::EnterJoint(voters) => {
+                add_steps(
+                    ConfChangeType::AddNode,
+                    &subtract_nodes(voters, &current.voters),
+                );
+                add_steps(
+                    ConfChangeType::RemoveNode,
+                    &subtract_nodes(&current.voters, voters),
+                );
+                change.transition = ConfChangeTransition::Explicit;
+            }
+            Self::LeaveJoint => {}
+        }
+        change
+    }
 }
 
-/// Returns a caught-up learner that can become a voter, in the zone with the fewest voters.
-fn choose_promotion(
+fn count_largest_domain(voters: &[StoreNodeId], zones: &ZoneMap) -> usize {
+    let counts = (voters.iter()).map(|voter| zones.count_in_domain(voters, *voter));
+    counts.max().unwrap_or_default()
+}
+
+/// Returns the voters of `target` if all its new ones have caught up. Otherwise it replaces one voter,
+/// preferably a lagging one, so that a learner that fails delays no other.
+fn choose_next_voters(
     current: &Configuration,
     target: &Target,
     is_caught_up: impl Fn(StoreNodeId) -> bool,
-) -> Option<StoreNodeId> {
-    let zones = &target.zones;
-    let is_majority_allowed =
-        has_zone_majority(&current.voters, zones) || has_zone_majority(&target.voters, zones);
-    (current.learners.iter().copied())
-        .filter(|node| target.voters.contains(node) && is_caught_up(*node))
-        .min_by_key(|node| zones.count_in_domain(&current.voters, *node))
-        .filter(|node| {
-            is_majority_allowed
-                || !has_zone_majority(&[&current.voters[..], &[*node]].concat(), zones)
+) -> Option<Vec<StoreNodeId>> {
+    let new_voters = subtract_nodes(&target.voters, &current.voters);
+    let mut excess_voters = subtract_nodes(&current.voters, &target.voters);
+    if new_voters.iter().all(|node| is_caught_up(*node)) {
+        let has_change = !new_voters.is_empty() || !excess_voters.is_empty();
+        return (has_change && is_majority(&target.voters, is_caught_up))
+            .then(|| target.voters.clone());
+    }
+    excess_voters.sort_by_key(|node| is_caught_up(*node));
+    let max_domain_count = count_largest_domain(&current.voters, &target.zones);
+    let ready_nodes = new_voters.iter().filter(|node| is_caught_up(**node));
+    (excess_voters.iter())
+        .flat_map(|excess_voter| {
+            let other_voters = subtract_nodes(&current.voters, &[*excess_voter]);
+            (ready_nodes.clone()).map(move |node| [&other_voters[..], &[*node]].concat())
         })
-}
-
-/// Returns a voter that `target` omits: in the zone with the most voters, and there a lagging one.
-fn choose_removal(
-    current: &Configuration,
-    target: &Target,
-    is_caught_up: impl Fn(StoreNodeId) -> bool,
-) -> Option<StoreNodeId> {
-    let (voters, zones) = (&current.voters, &target.zones);
-    let mut excess_voters = voters.clone();
-    excess_voters.retain(|node| !target.voters.contains(node));
-    excess_voters.sort_by_key(|node| {
-        (
-            Reverse(zones.count_in_domain(voters, *node)),
-            is_caught_up(*node),
-        )
-    });
-    // Four voters in two zones have no majority in one, but get it with the next removal.
-    let leaves_zone_majority = |node| {
-        let other_voters = list_other_nodes(voters, node);
-        has_zone_majority(&other_voters, zones) || zones.count_domains(&other_voters) <= 2
-    };
-    let leaves_quorum = |node| {
-        let other_voters = list_other_nodes(voters, node);
-        let caught_up_voters = other_voters.iter().filter(|voter| is_caught_up(**voter));
-        !is_caught_up(node) || 2 * caught_up_voters.count() > other_voters.len()
-    };
-    let is_majority_allowed = excess_voters.iter().copied().all(leaves_zone_majority);
-    (excess_voters.into_iter())
-        .find(|node| leaves_quorum(*node) && (is_majority_allowed || !leaves_zone_majority(*node)))
+        .find(|voters| {
+            is_majority(voters, &is_caught_up)
+                && count_largest_domain(voters, &target.zones) <= max_domain_count
+        })
 }
 
 fn plan_change(
     current: &Configuration,
     target: &Target,
     is_caught_up: impl Fn(StoreNodeId) -> bool,
-) -> Option<(ConfChangeType, StoreNodeId)> {
-    let find_node = |nodes: &[StoreNodeId], predicate: &dyn Fn(StoreNodeId) -> bool| {
-        nodes.iter().copied().find(|node| predicate(*node))
-    };
-    let is_absent = |node| !current.contains(node);
-    let is_target_voter = |node| target.voters.contains(&node);
-    if let Some(node) =
-        find_node(&target.voters, &is_absent).or(find_node(&target.learners, &is_absent))
-    {
-        return Some((ConfChangeType::AddLearnerNode, node));
+) -> Option<MembershipChange> {
+    if current.is_joint() {
+        return Some(MembershipChange::LeaveJoint);
     }
-    let has_excess_voter = current.voters.len() > target.voters.len();
-    if !has_excess_voter && let Some(node) = choose_promotion(current, target, &is_caught_up) {
-        return Some((ConfChangeType::AddNode, node));
+    let target_members = [&target.voters[..], &target.learners].concat();
+    if let Some(node) = target_members.iter().find(|node| !current.contains(**node)) {
+        return Some(MembershipChange::AddLearner(*node));
     }
-    find_node(&current.learners, &|node| {
-        !is_target_voter(node) && !target.learners.contains(&node)
-    })
-    .or(choose_removal(current, target, &is_caught_up).filter(|_| has_excess_voter))
-    .map(|node| (ConfChangeType::RemoveNode, node))
+    (choose_next_voters(current, target, is_caught_up).map(MembershipChange::EnterJoint)).or_else(
+        || {
+            let node = *subtract_nodes(&current.learners, &target_members).first()?;
+            Some(MembershipChange::RemoveLearner(node))
+        },
+    )
 }
 
 impl<E: Environment> Replica<E> {
@@ -216,22 +226,21 @@ impl<E: Environment> Replica<E> {
         if self.node.raft.has_pending_conf() {
             return;
         }
-        match plan_change(self.get_configuration(), &self.target, |node| {
-            self.is_caught_up(node)
-        }) {
-            Some((ConfChangeType::RemoveNode, node)) if node == node_id => {
+        let current = self.get_configuration();
+        match plan_change(current, &self.target, |node| self.is_caught_up(node)) {
+            Some(MembershipChange::LeaveJoint) if current.leaving_voters.contains(&node_id) => {
                 self.balance_leadership(true)
             }
-            Some((ConfChangeType::RemoveNode, _))
+            Some(MembershipChange::LeaveJoint)
                 if self
                     .environment
                     .is_fault_triggered("store.membership.skip_removal") => {}
-            Some((change_type, node)) => {
-                let change = ConfChange {
-                    change_type,
-                    node_id: to_raft_id(node),
-                    ..ConfChange::default()
-                };
+            Some(change) => {
+                let mut change = change.to_raft_change(current);
+                if self.environment.has_bug(Bug::SkipJointConfiguration) {
+                    change.transition = ConfChangeTransition::Auto;
+                    change.changes.truncate(1);
+                }
                 // A dropped proposal is planned again in the next round.
                 let _ = self.node.propose_conf_change(Vec::new(), change);
             }
@@ -307,8 +316,10 @@ impl<E: Environment> Replica<E> {
     }
 
     fn is_suitable_successor(&self, node: StoreNodeId) -> bool {
+        let configuration = self.get_configuration();
         node != self.config.node_id
-            && self.get_configuration().voters.contains(&node)
+            && configuration.voters.contains(&node)
+            && !configuration.leaving_voters.contains(&node)
             && self.target.slow_node != Some(node)
             && self.is_caught_up(node)
     }
@@ -380,35 +391,33 @@ mod tests {
         assert_eq!(factors, [1, 1, 2, 2, 4, 1]);
     }
 
+    fn to_nodes(ids: &[u32]) -> Vec<StoreNodeId> {
+        ids.iter().copied().map(StoreNodeId).collect()
+    }
+
     #[test]
     fn a_voter_leaves_only_after_its_replacement_votes() {
-        let to_nodes = |ids: &[u32]| ids.iter().copied().map(StoreNodeId).collect();
+        use MembershipChange::*;
         let target = Target {
             voters: to_nodes(&[0, 1, 3]),
             ..Target::default()
         };
-        let plan_step = |voters: &[u32], learners: &[u32], is_caught_up: bool| {
-            let current = Configuration {
-                index: 1,
-                voters: to_nodes(voters),
-                learners: to_nodes(learners),
-            };
-            plan_change(&current, &target, |_| is_caught_up).map(|(change, node)| (change, node.0))
+        let mut current = Configuration {
+            voters: to_nodes(&[0, 1, 2]),
+            ..Configuration::default()
         };
-        assert_eq!(
-            plan_step(&[0, 1, 2], &[], false),
-            Some((ConfChangeType::AddLearnerNode, 3))
-        );
-        assert_eq!(plan_step(&[0, 1, 2], &[3], false), None);
-        assert_eq!(
-            plan_step(&[0, 1, 2], &[3], true),
-            Some((ConfChangeType::AddNode, 3))
-        );
-        assert_eq!(
-            plan_step(&[0, 1, 2, 3], &[], true),
-            Some((ConfChangeType::RemoveNode, 2))
-        );
-        assert_eq!(plan_step(&[0, 1, 3], &[], true), None);
+        for (is_caught_up, expected) in [
+            (false, Some(AddLearner(StoreNodeId(3)))),
+            (false, None),
+            (true, Some(EnterJoint(target.voters.clone()))),
+            (true, Some(LeaveJoint)),
+            (true, None),
+        ] {
+            let change = plan_change(&current, &target, |node| is_caught_up || node.0 != 3);
+            assert_eq!(change, expected);
+            apply_change(&mut current, change);
+        }
+        assert_eq!(current.voters, target.voters);
     }
 
     /// Node `index` is in zone `index % 3`.
@@ -422,19 +431,28 @@ mod tests {
         ZoneMap::new(&Vec::from_iter(members))
     }
 
-    fn apply_change(configuration: &mut Configuration, change: (ConfChangeType, StoreNodeId)) {
-        let (change_type, node) = change;
-        configuration.voters.retain(|voter| *voter != node);
-        configuration.learners.retain(|learner| *learner != node);
-        match change_type {
-            ConfChangeType::AddNode => configuration.voters.push(node),
-            ConfChangeType::AddLearnerNode => configuration.learners.push(node),
-            ConfChangeType::RemoveNode => {}
+    fn apply_change(current: &mut Configuration, change: Option<MembershipChange>) {
+        match change {
+            Some(MembershipChange::AddLearner(node)) => current.learners.push(node),
+            Some(MembershipChange::RemoveLearner(node)) => {
+                current.learners.retain(|learner| *learner != node)
+            }
+            Some(MembershipChange::EnterJoint(voters)) => {
+                current.joining_voters = subtract_nodes(&voters, &current.voters);
+                current.leaving_voters = subtract_nodes(&current.voters, &voters);
+                current.learners = subtract_nodes(&current.learners, &voters);
+                current.voters.extend(&current.joining_voters);
+            }
+            Some(MembershipChange::LeaveJoint) => {
+                [_, current.voters] = current.list_voter_sets();
+                (current.joining_voters, current.leaving_voters) = Default::default();
+            }
+            None => {}
         }
     }
 
     #[test]
-    fn overlapping_moves_give_no_zone_a_majority_and_reach_the_last_target() {
+    fn overlapping_moves_keep_a_quorum_without_any_zone_and_reach_the_last_target() {
         let zones = create_zone_map(9);
         let mut rng = SmallRng::seed_from_u64(0);
         for _ in 0..2000 {
@@ -450,24 +468,22 @@ mod tests {
                 let is_settling = step >= 60;
                 if step == 0 || (!is_settling && rng.random_bool(0.15)) {
                     let (first_index, count) =
-                        (rng.random_range(0..9), [3, 5][rng.random_range(0..2)]);
+                        (rng.random_range(0..9), [3, 5, 6][rng.random_range(0..3)]);
                     target.voters = Vec::from_iter(
                         (first_index..first_index + count).map(|index| StoreNodeId(index % 9)),
                     );
                 }
                 let caught_up_flags = [(); 9].map(|()| is_settling || rng.random_bool(0.7));
-                if let Some(change) =
-                    plan_change(&current, &target, |node| caught_up_flags[node.0 as usize])
-                {
-                    apply_change(&mut current, change);
+                let change =
+                    plan_change(&current, &target, |node| caught_up_flags[node.0 as usize]);
+                apply_change(&mut current, change);
+                for zone in 0..3 {
+                    assert!(
+                        current.is_quorum(|node| node.0 % 3 != zone),
+                        "{current:?} towards {:?}",
+                        target.voters
+                    );
                 }
-                let majority_zone =
-                    zones.find_zone_with(&current.voters, current.voters.len() / 2 + 1);
-                assert_eq!(
-                    majority_zone, None,
-                    "{current:?} towards {:?}",
-                    target.voters
-                );
             }
             current.voters.sort();
             target.voters.sort();
@@ -476,19 +492,25 @@ mod tests {
     }
 
     #[test]
-    fn a_removal_leaves_a_majority_of_caught_up_voters() {
+    fn a_change_leaves_a_majority_of_caught_up_voters() {
         let current = Configuration {
-            voters: [0, 1, 2, 3, 9].map(StoreNodeId).into(),
-            learners: vec![StoreNodeId(4)],
+            voters: to_nodes(&[0, 1, 2, 3, 9]),
+            learners: to_nodes(&[4, 5]),
             ..Configuration::default()
         };
-        let target = Target {
-            voters: [0, 4, 9].map(StoreNodeId).into(),
-            zones: create_zone_map(9),
-            ..Target::default()
-        };
-        // Node 3 is in the largest zone, but the quorum needs it.
-        let change = plan_change(&current, &target, |node| ![1, 2].contains(&node.0));
-        assert_eq!(change, Some((ConfChangeType::RemoveNode, StoreNodeId(1))));
+        for (target_ids, lagging_ids, expected) in [
+            (&[0, 1, 2][..], &[1, 2][..], None),
+            (&[0, 1, 2], &[1], Some(&[0, 1, 2][..])),
+            // Node 5 does not delay the replacement of the lagging node 2.
+            (&[0, 4, 5], &[2, 5], Some(&[0, 1, 3, 9, 4])),
+        ] {
+            let target = Target {
+                voters: to_nodes(target_ids),
+                ..Target::default()
+            };
+            let voters =
+                choose_next_voters(&current, &target, |node| !lagging_ids.contains(&node.0));
+            assert_eq!(voters, expected.map(to_nodes));
+        }
     }
 }

@@ -1,5 +1,7 @@
 //! Messages between the replicas of a group.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use pagestage_proto::admin::GroupId;
 use pagestage_proto::{HistoryId, StoreNodeId};
@@ -7,10 +9,11 @@ use protobuf::Message as _;
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::configuration::Configuration;
 use crate::history::History;
 use crate::quarantine::Quarantine;
 use crate::recovery::INITIAL_POSITION;
-use crate::storage::{Configuration, LogPosition, StoredReplica};
+use crate::storage::{LogPosition, StoredReplica};
 use crate::witness::WitnessMessage;
 
 /// The `sender_incarnation` of a node that has no replica of the group.
@@ -27,6 +30,8 @@ pub struct GroupMessage {
     pub(crate) history: HistoryId,
     /// [`NO_INCARNATION`] if the sender has no replica.
     pub(crate) sender_incarnation: u64,
+    /// That of the sender's process, or zero if it has no replica.
+    pub(crate) sender_start_time: u64,
     /// The last one that the sender had seen when it produced the message, or zero.
     pub(crate) receiver_incarnation: u64,
     /// The sender may be promoted or made leader: it is not quarantined, lagging or shutting down.
@@ -94,6 +99,10 @@ pub(crate) struct ReplicaSummary {
     pub(crate) quarantine: Quarantine,
     /// An operator has vouched for the replica's disk.
     pub(crate) is_overridden: bool,
+    /// The log has an unapplied change of an earlier release, which used no joint configuration (R20).
+    pub(crate) has_single_step_change: bool,
+    /// In the metadata group, the nodes that have left the cluster.
+    pub(crate) removed_nodes: BTreeSet<StoreNodeId>,
 }
 
 /// A leader's view of its group.
@@ -122,6 +131,7 @@ impl GroupMessage {
             group,
             history: HistoryId::ORIGINAL,
             sender_incarnation: 1,
+            sender_start_time: 0,
             receiver_incarnation: NO_INCARNATION,
             is_sender_eligible: true,
             body: message.into(),
@@ -162,6 +172,7 @@ impl GroupMessage {
             group: self.group,
             history: history.get_id(),
             sender_incarnation: NO_INCARNATION,
+            sender_start_time: 0,
             receiver_incarnation: self.sender_incarnation,
             is_sender_eligible: false,
             body: Body::Summary {
@@ -216,6 +227,7 @@ mod tests {
                 group: GroupId::Metadata,
                 history: HistoryId::ORIGINAL,
                 sender_incarnation: 1,
+                sender_start_time: 0,
                 receiver_incarnation: 2,
                 is_sender_eligible: true,
                 body: Body::Summary {

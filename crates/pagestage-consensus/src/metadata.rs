@@ -67,6 +67,8 @@ pub enum MetadataCommand {
         database: DatabaseId,
         record: DropRecord,
     },
+    /// Sets [`ClusterState::has_extra_voters`].
+    SetExtraVoters(bool),
 }
 
 /// What remains of the last dropped database of a number (R16).
@@ -106,6 +108,10 @@ pub struct ClusterState {
     applied_term: u64,
     /// Format version 3 has none.
     pub drop_records: BTreeMap<DatabaseId, DropRecord>,
+    /// Groups have four to six voters where the members allow it (R22), and then survive a dead node or
+    /// zone plus one crash. Off by default, because each further voter writes the log again. Turn it on
+    /// where no operator can end a stall soon. See journal/even-voter-counts.md.
+    pub has_extra_voters: bool,
 }
 
 fn decode_version_3(body: &[u8]) -> Result<ClusterState, DecodeError> {
@@ -236,6 +242,7 @@ impl ClusterState {
                 self.former_addresses.extend(address);
                 self.former_members.insert(node);
             }
+            MetadataCommand::SetExtraVoters(is_enabled) => self.has_extra_voters = is_enabled,
             MetadataCommand::SetZones(zones) => {
                 for (node, zone) in zones {
                     (self.members.entry(node)).and_modify(|member| member.zone = zone);
@@ -351,7 +358,7 @@ impl ClusterState {
                 detail: format!("the store has its limit of {MAX_GROUP_COUNT} groups"),
             });
         }
-        let replicas = choose_replicas(self, |node| reachable_nodes.contains(&node));
+        let replicas = choose_replicas(self, group, |node| reachable_nodes.contains(&node));
         incarnations.retain(|node, _| replicas.contains(node));
         let successor =
             (self.drop_records.get(&database)).map(|record| HistoryId(record.history.0 + 1));

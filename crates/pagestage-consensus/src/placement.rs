@@ -7,6 +7,7 @@ use pagestage_proto::admin::GroupId;
 use pagestage_proto::{StoreNodeId, ZoneMap};
 
 use crate::LeaderReport;
+use crate::configuration::is_majority;
 use crate::metadata::{ClusterState, MetadataCommand, REPLICA_COUNT};
 
 /// Groups that may be moving at once. Each move sends a snapshot.
@@ -19,17 +20,23 @@ struct Shape {
     max_per_domain: usize,
 }
 
-const STANDARD_SHAPE: Shape = Shape {
-    replica_count: REPLICA_COUNT,
-    max_per_domain: 1,
-};
+const STANDARD_SHAPE: Shape = Shape::new(REPLICA_COUNT, 1);
 
-/// The metadata group in a cluster that has the nodes for it. It survives any two failures, and the
-/// loss of a zone.
-const METADATA_SHAPE: Shape = Shape {
-    replica_count: 5,
-    max_per_domain: 2,
-};
+/// Returns the shapes that `group` prefers to [`STANDARD_SHAPE`], best first. Each survives the loss of
+/// a zone, and a dead node plus a crash. All but five voters with two in a zone also survive a dead zone
+/// plus a crash (R22).
+fn list_preferred_shapes(state: &ClusterState, group: GroupId) -> &'static [Shape] {
+    const FOUR: Shape = Shape::new(4, 1);
+    const FIVE: Shape = Shape::new(5, 1);
+    const FIVE_IN_PAIRS: Shape = Shape::new(5, 2);
+    const SIX_IN_PAIRS: Shape = Shape::new(6, 2);
+    match (group, state.has_extra_voters) {
+        (GroupId::Database(_), false) => &[],
+        (GroupId::Database(_), true) => &[FOUR, SIX_IN_PAIRS, FIVE_IN_PAIRS],
+        (GroupId::Metadata, false) => &[FIVE_IN_PAIRS],
+        (GroupId::Metadata, true) => &[FIVE, SIX_IN_PAIRS, FOUR, FIVE_IN_PAIRS],
+    }
+}
 
 /// In order of decreasing fitness to keep a replica.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,6 +69,20 @@ impl DiskUsage {
 }
 
 impl Shape {
+    const fn new(replica_count: usize, max_per_domain: usize) -> Self {
+        Self {
+            replica_count,
+            max_per_domain,
+        }
+    }
+
+    /// Returns the first suitable of `nodes`, if there are enough.
+    fn select_nodes(self, nodes: &[StoreNodeId], zones: &ZoneMap) -> Option<Vec<StoreNodeId>> {
+        let mut replicas = Vec::new();
+        self.fill_replicas(&mut replicas, nodes, zones);
+        (replicas.len() == self.replica_count).then_some(replicas)
+    }
+
     /// Adds the first suitable of `nodes` to `replicas`, in as many failure domains as possible.
     fn fill_replicas(
         self,
@@ -101,12 +122,18 @@ fn count_preferred_leaders(state: &ClusterState, node: StoreNodeId) -> usize {
 /// an existing state needs a new command.
 pub(crate) fn choose_replicas(
     state: &ClusterState,
+    group: GroupId,
     is_live: impl Fn(StoreNodeId) -> bool,
 ) -> Vec<StoreNodeId> {
     let mut nodes: Vec<_> = state.iterate_active_nodes().collect();
     nodes.sort_by_cached_key(|node| (!is_live(*node), count_replicas(state, *node)));
-    let mut replicas = Vec::new();
-    STANDARD_SHAPE.fill_replicas(&mut replicas, &nodes, &state.build_zone_map());
+    let zones = state.build_zone_map();
+    // A group whose first quorum needs a dead node would never start. The planner adds its voters later.
+    let mut replicas = (list_preferred_shapes(state, group).iter())
+        .filter_map(|shape| shape.select_nodes(&nodes, &zones))
+        .find(|replicas| is_majority(replicas, &is_live))
+        .unwrap_or_default();
+    STANDARD_SHAPE.fill_replicas(&mut replicas, &nodes, &zones);
     replicas.sort_by_cached_key(|node| count_preferred_leaders(state, *node));
     replicas
 }
@@ -201,13 +228,17 @@ impl<'a> Planner<'a> {
 
     /// Returns the change that gives `group` its shape on nodes that can keep their replicas.
     pub fn plan_repair(&self, group: GroupId) -> Option<MetadataCommand> {
-        if group == GroupId::Metadata && self.has_members_for(METADATA_SHAPE, Health::Lost) {
-            // Four voters tolerate no more failures than three, so the group grows in one change.
-            let replicas = self.select_replicas(group, METADATA_SHAPE);
+        for &shape in list_preferred_shapes(self.state, group) {
+            // A smaller step can tolerate fewer failures, so the group takes a shape in one change.
+            let replicas = self.select_replicas(group, shape);
             // A draining voter does not wait for a lost or degraded member to take its place.
-            let blocks_drain = replicas.iter().any(|node| !self.health.contains_key(node))
-                && !self.has_members_for(METADATA_SHAPE, Health::Unreachable);
-            if replicas.len() == METADATA_SHAPE.replica_count && !blocks_drain {
+            let worst_health = match replicas.iter().all(|node| self.health.contains_key(node)) {
+                true => Health::Lost,
+                false => Health::Unreachable,
+            };
+            if shape.select_nodes(&replicas, &self.zones).is_some()
+                && self.has_members_for(shape, worst_health)
+            {
                 return self.build_change(group, &replicas);
             }
         }
@@ -217,9 +248,7 @@ impl<'a> Planner<'a> {
     fn has_members_for(&self, shape: Shape, worst_health: Health) -> bool {
         let members =
             (self.health.keys().copied()).filter(|node| self.get_health(*node) <= worst_health);
-        let mut replicas = Vec::new();
-        shape.fill_replicas(&mut replicas, &Vec::from_iter(members), &self.zones);
-        replicas.len() == shape.replica_count
+        (shape.select_nodes(&Vec::from_iter(members), &self.zones)).is_some()
     }
 
     /// A draining or removed node ranks with the lost ones.
@@ -270,8 +299,11 @@ impl<'a> Planner<'a> {
                 for group in groups.clone() {
                     let mut replicas = self.state.get_replicas(group).to_vec();
                     if replicas.contains(&source) && replicas.iter().all(is_candidate) {
+                        let max_per_domain = (replicas.len() - 1) / 2;
                         replicas.retain(|node| *node != source);
-                        if !self.zones.shares_domain(&replicas, destination)
+                        if !replicas.contains(&destination)
+                            && self.zones.count_in_domain(&replicas, destination)
+                                < max_per_domain.max(1)
                             && self.disk_usage.has_space(destination, group)
                         {
                             replicas.push(destination);
@@ -313,6 +345,7 @@ mod tests {
     use pagestage_proto::{DatabaseId, StoreAddress};
 
     use super::*;
+    use crate::Placement;
 
     fn build_address(id: u32) -> StoreAddress {
         StoreAddress {
@@ -434,7 +467,9 @@ mod tests {
         let replica_counts = run_moves(&mut state, |_| Health::Reachable);
         assert_eq!(replica_counts, [6, 6, 6, 6, 12, 12, 24]);
         assert_three_zones_per_group(&state);
-        let new_replicas = choose_replicas(&state, |node| node.0 != 6);
+        let new_replicas = choose_replicas(&state, GroupId::Database(DatabaseId(24)), |node| {
+            node.0 != 6
+        });
         assert_eq!(state.build_zone_map().count_domains(&new_replicas), 3);
     }
 
@@ -481,6 +516,58 @@ mod tests {
                 .map(|node| node.0);
             assert_eq!(Vec::from_iter(voters), expected, "{zones}");
         }
+    }
+
+    #[test]
+    fn extra_voters_follow_the_zones_and_return_to_three() {
+        let group = GroupId::Database(DatabaseId(0));
+        for (zones, database_count, metadata_count) in [
+            ("aaa", 3, 3),
+            ("aaaa", 4, 4),
+            ("aaaaaa", 4, 5),
+            ("aabc", 3, 3),
+            ("aabbc", 5, 5),
+            ("aabbcc", 6, 6),
+            ("aaabbbccc", 6, 6),
+            ("abcd", 4, 4),
+            ("aabbcd", 4, 6),
+        ] {
+            let mut state = build_state(zones.len() as u32, 5);
+            set_zones(&mut state, zones);
+            let mut count_voters = |is_enabled| {
+                (state.apply_command(MetadataCommand::SetExtraVoters(is_enabled))).unwrap();
+                run_moves(&mut state, |_| Health::Reachable);
+                let zone_map = state.build_zone_map();
+                for Placement { replicas, .. } in state.placements.values() {
+                    let is_minority = |node: &StoreNodeId| {
+                        2 * zone_map.count_in_domain(replicas, *node) < replicas.len()
+                    };
+                    assert!(replicas.iter().all(is_minority), "{zones}: {replicas:?}");
+                }
+                let voter_count = state.get_replicas(group).len();
+                assert_eq!(choose_replicas(&state, group, |_| true).len(), voter_count);
+                (voter_count, state.get_replicas(GroupId::Metadata).len())
+            };
+            assert_eq!(
+                count_voters(true),
+                (database_count, metadata_count),
+                "{zones}"
+            );
+            assert_eq!(count_voters(false).0, 3, "{zones}");
+        }
+    }
+
+    #[test]
+    fn six_voters_stay_while_their_zone_is_lost() {
+        let mut state = build_state(6, 2);
+        set_zones(&mut state, "aabbcc");
+        (state.apply_command(MetadataCommand::SetExtraVoters(true))).unwrap();
+        run_moves(&mut state, |_| Health::Reachable);
+        let placements = state.placements.clone();
+        run_moves(&mut state, |node| {
+            [Health::Lost, Health::Reachable][usize::from(node.0 > 1)]
+        });
+        assert_eq!(state.placements, placements);
     }
 
     #[test]

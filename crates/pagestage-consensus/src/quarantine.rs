@@ -5,8 +5,8 @@
 //!
 //! 1. `Isolated`: it ignores all Raft messages and probes its peers. It learns a term and a log
 //!    position that cover whatever it may have forgotten, from a leader that a quorum confirmed
-//!    without it, as the maximum over all other voters, or from the [witness](crate::witness) of its
-//!    clean shutdown.
+//!    without it, as the maximum over other voters that intersect each majority (R19), or from the
+//!    [witness](crate::witness) of its clean shutdown.
 //! 2. `CatchingUp`: it follows leaders of that term or later, and behaves in elections as if its
 //!    log ended at that position. It neither campaigns nor serves reads.
 //! 3. `Released`: its log has reached the position.
@@ -21,15 +21,16 @@ use std::sync::LazyLock;
 
 use pagestage_proto::admin::GroupId;
 use pagestage_proto::{HistoryId, StoreNodeId, encode};
-use raft::eraftpb::{Message, MessageType};
-use raft::{INVALID_ID, Progress};
+use raft::eraftpb::{EntryType, Message, MessageType};
+use raft::{GetEntriesContext, INVALID_ID, Progress};
 use serde::{Deserialize, Serialize};
 
+use crate::configuration::{Configuration, is_majority, subtract_nodes};
 use crate::message::{Body, GroupMessage, LogSummary, ReplicaSummary};
 use crate::ready::ReadPurpose;
 use crate::recovery::INITIAL_POSITION;
 use crate::replica::{MAX_INFLIGHT_MESSAGES, Replica};
-use crate::storage::{Configuration, LogPosition};
+use crate::storage::LogPosition;
 use crate::witness::WitnessRecord;
 use crate::{Bug, ELECTION_TICKS, Environment, to_raft_id};
 
@@ -67,8 +68,12 @@ pub(crate) enum Quarantine {
 #[derive(Debug, Default)]
 pub(crate) struct PeerState {
     pub(crate) incarnation: u64,
+    /// That of the process which has this incarnation.
+    start_time: u64,
     pub(crate) is_eligible: bool,
     pub(crate) last_message_tick: u64,
+    /// It has sent a Raft message, so an answer from its isolation is outdated.
+    has_left_isolation: bool,
     /// It has asked for a witness.
     pub(crate) is_stopping: bool,
     pub(crate) witness_record: Option<WitnessRecord>,
@@ -129,7 +134,20 @@ impl<E: Environment> Replica<E> {
             },
             quarantine: self.quarantine,
             is_overridden: self.history_progress.is_overridden,
+            removed_nodes: self.target.removed_nodes.clone(),
+            has_single_step_change: self
+                .has_unapplied_entry(|entry_type| entry_type == EntryType::EntryConfChange),
         }
+    }
+
+    /// Returns whether an entry that the configuration does not reflect yet satisfies `predicate`.
+    pub(crate) fn has_unapplied_entry(&self, predicate: impl Fn(EntryType) -> bool) -> bool {
+        let log = &self.node.raft.raft_log;
+        let first_index = log.applied.max(self.get_configuration().index) + 1;
+        let entries = log.entries(first_index, None, GetEntriesContext::empty(false));
+        entries.map_or(true, |entries| {
+            entries.iter().any(|entry| predicate(entry.entry_type))
+        })
     }
 
     /// Returns whether the log has the entry at `position`, or has been compacted past it.
@@ -168,20 +186,46 @@ impl<E: Environment> Replica<E> {
         let peer = self.peers.entry(sender).or_default();
         peer.is_eligible = is_eligible;
         peer.last_message_tick = self.tick_count;
-        if peer.incarnation == message.sender_incarnation {
+        peer.start_time = message.sender_start_time;
+        let is_known = peer.incarnation == message.sender_incarnation;
+        peer.has_left_isolation =
+            (is_known && peer.has_left_isolation) || matches!(message.body, Body::Raft(_));
+        if is_known {
             return;
         }
         peer.incarnation = message.sender_incarnation;
         peer.is_stopping = false;
         // The peer may have lost entries that it acknowledged. A heartbeat based on the old match
         // index would make it commit entries that it does not have.
+        if !self.environment.has_bug(Bug::KeepMatchIndex) {
+            self.reset_progress(sender);
+        }
+    }
+
+    fn reset_progress(&mut self, peer: StoreNodeId) {
         let next_index = self.node.raft.raft_log.last_index() + 1;
-        if let Some(progress) = self.node.raft.mut_prs().get_mut(to_raft_id(sender))
-            && !self.environment.has_bug(Bug::KeepMatchIndex)
-        {
+        if let Some(progress) = self.node.raft.mut_prs().get_mut(to_raft_id(peer)) {
             let is_recently_active = progress.recent_active;
             *progress = Progress::new(next_index, MAX_INFLIGHT_MESSAGES);
             progress.recent_active = is_recently_active;
+        }
+    }
+
+    /// Returns whether any node has reported a later process than the one that `peer` was last heard from.
+    pub(crate) fn is_replaced_peer(&self, peer: StoreNodeId) -> bool {
+        (self.peers.get(&peer))
+            .is_some_and(|state| state.start_time < self.environment.get_start_time(peer))
+            && !self.environment.has_bug(Bug::CountReplacedProcess)
+    }
+
+    /// Must precede each acknowledgement. Its sender may have told a restarted voter that it lacks the
+    /// entry, which must therefore not commit with the acknowledgement of that voter's predecessor (R21).
+    pub(crate) fn discard_replaced_progress(&mut self) {
+        for index in 0..self.get_configuration().voters.len() {
+            let voter = self.get_configuration().voters[index];
+            if self.get_match_index(voter) > Some(0) && self.is_replaced_peer(voter) {
+                self.reset_progress(voter);
+            }
         }
     }
 
@@ -252,7 +296,8 @@ impl<E: Environment> Replica<E> {
 
     /// Admits `peer`, after a quorum without it has confirmed this leader.
     pub(crate) fn send_admission(&mut self, peer: StoreNodeId, probe_tick: u64) {
-        let voters = &self.get_configuration().voters;
+        let configuration = self.get_configuration();
+        let voters = &configuration.voters;
         let can_elect_removed_voter = |voter: &StoreNodeId| {
             (self.node.raft.prs().get(to_raft_id(*voter))).is_some_and(|progress| {
                 *voter != peer && progress.matched <= self.get_removal_position().index
@@ -260,7 +305,7 @@ impl<E: Environment> Replica<E> {
         };
         // That candidate's term is at most one higher; see `adopt_candidate_term`.
         let can_miss_candidate = voters.contains(&peer)
-            && ((voters.len() > MAX_FULLY_CONFIRMING_VOTERS
+            && (((voters.len() > MAX_FULLY_CONFIRMING_VOTERS || configuration.is_joint())
                 && !self.environment.has_bug(Bug::AdmitInLeaderTerm))
                 || (self.has_removed_voter() && voters.iter().any(can_elect_removed_voter)));
         // The commit index would not suffice: a delayed acknowledgement of the peer's previous
@@ -324,24 +369,79 @@ impl<E: Environment> Replica<E> {
         }
     }
 
-    pub(crate) fn record_answer(&mut self, sender: StoreNodeId, summary: ReplicaSummary) {
-        self.peers.entry(sender).or_default().summary = Some((summary, self.tick_count));
+    pub(crate) fn record_answer(&mut self, sender: StoreNodeId, mut summary: ReplicaSummary) {
+        let peer = self.peers.entry(sender).or_default();
+        // A delayed answer must not fork a group that has had a leader since.
+        summary.is_overridden &=
+            !(peer.has_left_isolation && summary.quarantine == Quarantine::Isolated);
+        peer.summary = Some((summary, self.tick_count));
         self.evaluate_summaries();
     }
 
-    /// Leaves isolation if every other voter has answered a probe.
+    /// Leaves isolation if enough other voters have answered a probe.
     pub(crate) fn evaluate_summaries(&mut self) {
         let is_founding_delayed = self.is_founding_cluster()
             && self.tick_count < FOUNDING_DELAY_TICKS
             && !self.list_required_peers().is_empty();
-        if !self.is_released()
-            && !is_founding_delayed
-            && !self.needs_bootstrap()
-            && !self.find_newest_configuration().voters.is_empty()
-            && !self.has_empty_majority()
-            && self.list_awaited_peers().is_empty()
+        if self.is_released()
+            || is_founding_delayed
+            || self.needs_bootstrap()
+            || self.find_newest_configuration().voters.is_empty()
+            || self.has_empty_majority()
         {
-            self.require_reported_position();
+            return;
+        }
+        if self.list_unheard_peers().is_empty() {
+            self.require_reported_position(false);
+        // The higher term causes an election, which an admission or the other answers would avoid.
+        } else if self.tick_count >= ELECTION_TICKS as u64 && self.has_intersecting_answers() {
+            self.require_reported_position(!self.environment.has_bug(Bug::IgnoreSilentCandidate));
+        }
+    }
+
+    /// Returns whether each majority that this replica was part of has another member that has answered,
+    /// although some voters are silent (R19). With up to three voters, that needs all answers.
+    fn has_intersecting_answers(&self) -> bool {
+        let (node_id, configuration) = (self.config.node_id, self.find_newest_configuration());
+        let is_counted = |node: StoreNodeId| {
+            self.get_summary(node).is_some()
+                && (self.get_answer(node)).is_some_and(|answer| !answer.has_single_step_change)
+                // A peer that restarts and hears only some voters must still ignore this one's predecessor.
+                && self.peers[&node].has_saved_start_time
+        };
+        let counts_itself =
+            self.environment.has_bug(Bug::HearTooFewVoters) && configuration.voters.len() > 3;
+        if self.is_founding_cluster()
+            || configuration.voters.is_empty()
+            || !configuration.intersects_each_majority(|node| match node == node_id {
+                true => counts_itself,
+                false => is_counted(node),
+            })
+            || self.has_lost_applied_entries(&self.list_required_peers())
+        {
+            return false;
+        }
+        let mut empty_voters = configuration.voters.clone();
+        empty_voters.retain(|voter| self.is_empty_node(*voter));
+        match empty_voters[..] {
+            [] => true,
+            // It may be a former voter, as in `list_unheard_peers`.
+            [empty_voter] if self.target.is_current => {
+                let informed_nodes = self.list_informed_nodes();
+                let is_silent = |node| node != node_id && self.get_summary(node).is_none();
+                let other_nodes = subtract_nodes(&informed_nodes, &configuration.voters);
+                match (self.id, informed_nodes.contains(&empty_voter)) {
+                    (GroupId::Database(_), true) => {
+                        !is_majority(&informed_nodes, |node| node == node_id || is_silent(node))
+                    }
+                    // Any of those nodes may have replaced it, and would know.
+                    (_, is_informed) => {
+                        (is_informed || !other_nodes.is_empty())
+                            && !other_nodes.into_iter().any(is_silent)
+                    }
+                }
+            }
+            _ => false,
         }
     }
 
@@ -368,12 +468,14 @@ impl<E: Environment> Replica<E> {
         is_overridden
     }
 
-    fn require_reported_position(&mut self) {
+    fn require_reported_position(&mut self, has_silent_voter: bool) {
         let term = self.iterate_summaries().map(|summary| summary.term).max();
-        let can_miss_candidate = self.has_removed_voter()
-            && (self.list_required_peers().into_iter())
-                .filter_map(|peer| self.get_summary(peer))
-                .any(|summary| summary.last_position <= self.get_removal_position());
+        // That candidate's term is at most one higher; see `adopt_candidate_term`.
+        let can_miss_candidate = has_silent_voter
+            || (self.has_removed_voter()
+                && (self.list_required_peers().into_iter())
+                    .filter_map(|peer| self.get_summary(peer))
+                    .any(|summary| summary.last_position <= self.get_removal_position()));
         let term = term.unwrap_or(0) + u64::from(can_miss_candidate);
         // A learner can hold an uncommitted entry that no voter has. Requiring it would keep every
         // voter from campaigning.
@@ -492,8 +594,15 @@ impl<E: Environment> Replica<E> {
         }
     }
 
-    /// Lists the peers that have not answered, or whose answers are not sufficient.
     fn list_awaited_peers(&self) -> Vec<StoreNodeId> {
+        match self.has_intersecting_answers() {
+            true => Vec::new(),
+            false => self.list_unheard_peers(),
+        }
+    }
+
+    /// Lists the peers that have not answered, or whose answers are not sufficient.
+    fn list_unheard_peers(&self) -> Vec<StoreNodeId> {
         let mut peers = self.list_required_peers();
         // A former voter, which this node may be, loses its record of the group's move with its disk.
         let has_empty_peer = peers.iter().any(|peer| self.is_empty_node(*peer));
@@ -545,12 +654,11 @@ impl<E: Environment> Replica<E> {
 
     /// Returns whether the voters with empty disks can have committed an entry by themselves.
     fn has_empty_majority(&self) -> bool {
-        let voters = match &self.find_newest_configuration().voters {
-            voters if voters.is_empty() => &self.target.voters,
-            voters => voters,
-        };
-        let empty_voters = voters.iter().filter(|voter| self.is_empty_node(**voter));
-        2 * empty_voters.count() > voters.len()
+        let is_empty = |voter| self.is_empty_node(voter);
+        match self.find_newest_configuration() {
+            newest if newest.voters.is_empty() => is_majority(&self.target.voters, is_empty),
+            newest => (newest.list_voter_sets().iter()).any(|voters| is_majority(voters, is_empty)),
+        }
     }
 
     pub(crate) fn is_empty_node(&self, node: StoreNodeId) -> bool {
@@ -594,7 +702,13 @@ impl<E: Environment> Replica<E> {
         let mut nodes = self.target.informed_nodes.clone();
         // No other group has this one's placement.
         if self.id == GroupId::Metadata {
-            let listed_nodes = self.environment.list_configured_nodes();
+            let mut listed_nodes = self.environment.list_configured_nodes();
+            // An empty disk has no record of the removals.
+            for (_, answer) in self.iterate_answers() {
+                if self.is_own_history(answer.history.get_id()) {
+                    listed_nodes.retain(|node| !answer.removed_nodes.contains(node));
+                }
+            }
             nodes.extend(listed_nodes.difference(&self.target.removed_nodes));
         }
         nodes

@@ -4,12 +4,13 @@ use std::ops::Range;
 
 use pagestage_proto::{StoreNodeId, decode};
 use protobuf::Message as _;
-use raft::eraftpb::{ConfChange, Entry, EntryType, Message, MessageType};
+use raft::eraftpb::{ConfChange, ConfChangeV2, Entry, EntryType, Message, MessageType};
 use raft::{GetEntriesContext, INVALID_ID, ProgressState, ReadState, Ready};
 use serde::{Deserialize, Serialize};
 
+use crate::configuration::Configuration;
 use crate::message::GroupMessage;
-use crate::storage::{Configuration, DurableState, LogPosition, Removal, StoredReplica};
+use crate::storage::{DurableState, LogPosition, Removal, StoredReplica};
 use crate::{Bug, Effect, Environment, LogWrite, Replica, to_node_id};
 
 /// Messages that can wait for one write. More accumulate only while the disk is stalled.
@@ -276,7 +277,7 @@ impl<E: Environment> Replica<E> {
     fn queue_committed_entries(&mut self, entries: Vec<Entry>) {
         let mut batch = Vec::with_capacity(entries.len());
         for entry in entries {
-            if entry.entry_type == EntryType::EntryConfChange
+            if entry.entry_type != EntryType::EntryNormal
                 && let Err(error) = self.apply_configuration_change(&entry)
             {
                 let reason = format!("entry {} of {}: {error}", entry.index, self.id);
@@ -292,9 +293,14 @@ impl<E: Environment> Replica<E> {
 
     pub(crate) fn apply_configuration_change(&mut self, entry: &Entry) -> raft::Result<()> {
         if entry.index > self.get_configuration().index {
-            let state = self
-                .node
-                .apply_conf_change(&ConfChange::parse_from_bytes(&entry.data)?)?;
+            let (node, data) = (&mut self.node, &entry.data);
+            let state = match entry.entry_type {
+                // Only the logs of earlier releases have this type.
+                EntryType::EntryConfChange => {
+                    node.apply_conf_change(&ConfChange::parse_from_bytes(data)?)?
+                }
+                _ => node.apply_conf_change(&ConfChangeV2::parse_from_bytes(data)?)?,
+            };
             let configuration = Configuration::from_conf_state(entry.index, &state);
             tracing::info!(group = %self.id, ?configuration, "the group's members changed");
             if configuration.voters.len() < self.get_configuration().voters.len() {

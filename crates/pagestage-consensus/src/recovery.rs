@@ -9,10 +9,9 @@ use raft::Storage;
 use raft::eraftpb::{Entry, EntryType};
 
 use crate::ReplicaConfig;
+use crate::configuration::Configuration;
 use crate::history::History;
-use crate::storage::{
-    Configuration, DurableState, LogPosition, Removal, ReplicaStorage, StoredReplica,
-};
+use crate::storage::{DurableState, LogPosition, Removal, ReplicaStorage, StoredReplica};
 
 /// Every log starts after this position. A replica that joins later starts before it, so it always
 /// receives a snapshot, and with that the configuration.
@@ -208,7 +207,7 @@ fn load_log<D: ReplicaDisk>(
                 Configuration {
                     index: INITIAL_POSITION.index,
                     voters,
-                    learners: Vec::new(),
+                    ..Configuration::default()
                 },
             );
         }
@@ -307,7 +306,7 @@ fn replay_log<D: ReplicaDisk>(
             if !disk.replay_entry(&log.storage.state.history, &entry)? {
                 log.applied_index = entry.index - 1;
                 log.storage.append_entries(&[entry]);
-            } else if entry.entry_type == EntryType::EntryConfChange {
+            } else if entry.entry_type != EntryType::EntryNormal {
                 log.configuration_changes.push(entry);
             }
         }

@@ -10,6 +10,7 @@ use raft::{INVALID_ID, RawNode, StateRole};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
+use crate::configuration::Configuration;
 use crate::election::Suspicion;
 use crate::history_change::{Entrance, HistoryProgress};
 use crate::invariants::Observation;
@@ -17,7 +18,7 @@ use crate::membership::{PreferredProgress, Takeover, Target};
 use crate::message::{Body, GroupMessage, LeaderReport};
 use crate::quarantine::{GroupEvidence, PeerState, Quarantine};
 use crate::ready::{PendingWrite, ReadPurpose};
-use crate::storage::{Configuration, DurableState, Removal, ReplicaStorage, StoredReplica};
+use crate::storage::{DurableState, Removal, ReplicaStorage, StoredReplica};
 use crate::witness::Shutdown;
 use crate::{
     Bug, ELECTION_TICKS, Effect, Environment, HEARTBEAT_TICKS, LogWrite, RecoveredLog,
@@ -354,7 +355,7 @@ impl<E: Environment> Replica<E> {
                 self.peers.entry(sender).or_default().has_saved_start_time = has_saved_start_time;
                 self.evidence.is_established |= is_established;
                 match is_foreign {
-                    true => self.handle_foreign_summary(&summary.history),
+                    true => self.handle_foreign_summary(&summary),
                     false => {
                         self.record_removal_position(removal_position);
                         self.adopt_committed_state(&summary);
@@ -385,6 +386,10 @@ impl<E: Environment> Replica<E> {
                 // Raft would also count a delayed pre-vote for the current term.
                 MessageType::MsgRequestPreVoteResponse => {
                     message.reject || message.term > self.node.raft.term
+                }
+                MessageType::MsgAppendResponse => {
+                    self.discard_replaced_progress();
+                    !self.is_replaced_peer(sender)
                 }
                 MessageType::MsgAppend => {
                     !self.is_overloaded()
@@ -496,7 +501,7 @@ impl<E: Environment> Replica<E> {
         let has_applied_change =
             (self.get_applied_index() + 1..=index).contains(&self.get_configuration().index);
         self.node.advance_apply_to(index);
-        // A move has four voters between two of its changes, which tolerate no second failure.
+        // A joint configuration tolerates only the failures that the old and the new voters both do.
         if has_applied_change {
             self.advance_membership();
         }
@@ -523,6 +528,7 @@ impl<E: Environment> Replica<E> {
             group: self.id,
             history: self.get_history().get_id(),
             sender_incarnation: self.incarnation,
+            sender_start_time: self.environment.get_start_time(self.config.node_id),
             receiver_incarnation: self.peers.get(&receiver).map_or(0, |peer| peer.incarnation),
             is_sender_eligible: self.is_eligible(),
             body,
@@ -558,9 +564,10 @@ impl<E: Environment> Replica<E> {
     pub fn get_status(&self) -> ReplicaStatus {
         let raft = &self.node.raft;
         let voters = self.get_configuration().voters.clone();
+        let [old_voters, _] = self.get_configuration().list_voter_sets();
         let mut lagging_peers = self.target.voters.clone();
         lagging_peers.retain(|node| {
-            self.is_leader() && !(voters.contains(node) && self.is_caught_up(*node))
+            self.is_leader() && !(old_voters.contains(node) && self.is_caught_up(*node))
         });
         ReplicaStatus {
             group: self.id,
@@ -572,6 +579,7 @@ impl<E: Environment> Replica<E> {
             commit_index: raft.raft_log.committed,
             applied_index: raft.raft_log.applied,
             voters,
+            is_joint: self.get_configuration().is_joint(),
             missing_peers: self.list_missing_peers(),
             lagging_peers,
         }

@@ -60,6 +60,11 @@ impl StartTimeTable {
         &self.start_times
     }
 
+    /// Returns the latest known start time of `node`, or zero.
+    pub fn get_start_time(&self, node: StoreNodeId) -> u64 {
+        self.start_times.get(&node).copied().unwrap_or_default()
+    }
+
     /// Returns a number that rises with each change of [`Self::get_start_times`].
     pub fn get_change_count(&self) -> u64 {
         self.change_count

@@ -4,15 +4,14 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use pagestage_proto::StoreNodeId;
-use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
+use raft::eraftpb::{Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use serde::{Deserialize, Serialize};
 
+use crate::Configuration;
 use crate::history::History;
 use crate::message::LogSummary;
 use crate::witness::Witness;
-use crate::{to_node_id, to_raft_id};
 
 /// Memory charged to an entry in addition to its data.
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
@@ -36,41 +35,6 @@ impl LogPosition {
     /// checkpoints of earlier releases.
     pub(crate) fn conflicts_with(self, other: Self) -> bool {
         self.index == other.index && self.term != other.term && self.term.min(other.term) > 0
-    }
-}
-
-/// The members of a group.
-#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Configuration {
-    /// Log index at which it was in effect; a higher one is newer.
-    pub index: u64,
-    pub voters: Vec<StoreNodeId>,
-    pub learners: Vec<StoreNodeId>,
-}
-
-impl Configuration {
-    pub(crate) fn from_conf_state(index: u64, state: &ConfState) -> Self {
-        let convert_ids = |raft_ids: &[u64]| {
-            let mut nodes: Vec<_> = raft_ids.iter().copied().filter_map(to_node_id).collect();
-            nodes.sort();
-            nodes
-        };
-        Self {
-            index,
-            voters: convert_ids(&state.voters),
-            learners: convert_ids(&state.learners),
-        }
-    }
-
-    pub(crate) fn to_conf_state(&self) -> ConfState {
-        ConfState::from((
-            self.voters.iter().copied().map(to_raft_id),
-            self.learners.iter().copied().map(to_raft_id),
-        ))
-    }
-
-    pub fn contains(&self, node: StoreNodeId) -> bool {
-        self.voters.contains(&node) || self.learners.contains(&node)
     }
 }
 

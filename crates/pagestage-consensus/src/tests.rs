@@ -36,6 +36,10 @@ impl Environment for FixedEnvironment {
         false
     }
 
+    fn get_start_time(&self, _: StoreNodeId) -> u64 {
+        0
+    }
+
     fn list_configured_nodes(&self) -> BTreeSet<StoreNodeId> {
         BTreeSet::new()
     }
@@ -164,6 +168,7 @@ fn deliver_body(replica: &mut TestReplica, sender: StoreNodeId, body: Body) {
         group: replica.id,
         history: replica.get_history().get_id(),
         sender_incarnation: 1,
+        sender_start_time: 0,
         receiver_incarnation: replica.incarnation,
         is_sender_eligible: true,
         body,
@@ -210,11 +215,14 @@ fn a_leader_that_must_leave_hands_over_to_a_voter_that_leaves_later() {
     let mut replica = create_replica(&nodes[1..4]);
     replica.node.raft.become_candidate();
     replica.node.raft.become_leader();
-    let target = Target {
-        voters: nodes[4..].into(),
-        ..Target::default()
-    };
     for _ in 0..10 {
+        // The second move starts while the first one, which removes the leader, is in progress.
+        let is_first_move =
+            !replica.node.raft.has_pending_conf() && !replica.get_configuration().is_joint();
+        replica.set_target(Target {
+            voters: nodes[if is_first_move { 1..4 } else { 4..7 }].into(),
+            ..Target::default()
+        });
         complete_writes(&mut replica);
         let last_index = replica.get_last_position().index;
         for node in &nodes[1..4] {
@@ -226,7 +234,6 @@ fn a_leader_that_must_leave_hands_over_to_a_voter_that_leaves_later() {
             );
         }
         replica.record_applied_index(replica.node.raft.raft_log.committed);
-        replica.set_target(target.clone());
     }
     assert_eq!(
         replica.node.raft.lead_transferee,
@@ -390,6 +397,75 @@ fn build_summary(last_index: u64, quarantine: Quarantine, is_overridden: bool) -
         quarantine,
         is_overridden,
         ..ReplicaSummary::default()
+    }
+}
+
+#[test]
+fn one_of_four_voters_leaves_isolation_with_two_durable_answers() {
+    let peers = [1, 2, 3].map(StoreNodeId);
+    for (answer_count, has_saved_start_time, has_single_step_change, expected_term) in [
+        (1, true, false, 0),
+        (2, false, false, 0),
+        (2, true, true, 0),
+        // The silent voter may have this replica's forgotten vote for term 2.
+        (2, true, false, 2),
+        (3, true, false, 1),
+    ] {
+        let mut replica = create_isolated_replica(&peers);
+        replica.node.mut_store().state.configuration.index = 1;
+        for peer in &peers[..answer_count] {
+            let summary = ReplicaSummary {
+                has_single_step_change,
+                ..build_summary(5, Quarantine::Released, false)
+            };
+            let body = Body::Summary {
+                summary: Box::new(summary),
+                is_established: true,
+                removal_position: LogPosition::default(),
+                has_saved_start_time,
+            };
+            deliver_body(&mut replica, *peer, body);
+        }
+        (0..ELECTION_TICKS).for_each(|_| replica.tick());
+        assert_eq!(replica.get_term(), expected_term, "{answer_count} answers");
+        assert_eq!(
+            replica.quarantine == Quarantine::Isolated,
+            expected_term == 0
+        );
+    }
+}
+
+/// The next incarnation could take part without that witness, which would then give the outdated
+/// record to a third one.
+#[test]
+fn one_of_four_voters_seeks_no_witness() {
+    let peers = [1, 2, 3].map(StoreNodeId);
+    assert!(create_replica(&peers[..2]).advance_shutdown());
+    assert!(!create_replica(&peers).advance_shutdown());
+}
+
+#[test]
+fn an_override_from_before_a_peer_took_part_forks_nothing() {
+    for has_taken_part in [false, true] {
+        let mut replica = create_replica(&PEERS);
+        append_removal(&mut replica);
+        if has_taken_part {
+            step_response(&mut replica, PEERS[1], MessageType::MsgHeartbeatResponse, 0);
+        }
+        replica.suspect_node(PEERS[0]);
+        deliver_summary(
+            &mut replica,
+            PEERS[1],
+            build_summary(2, Quarantine::Isolated, true),
+        );
+        (0..2 * ELECTION_TICKS).for_each(|_| replica.tick());
+        deliver_summary(
+            &mut replica,
+            PEERS[1],
+            build_summary(2, Quarantine::Isolated, true),
+        );
+        replica.tick();
+        assert_eq!(replica.has_history_change(), !has_taken_part);
     }
 }
 

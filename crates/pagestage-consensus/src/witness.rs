@@ -4,7 +4,7 @@
 //! with one other voter, its *witness*. The next incarnation gets them back, and they bound what it
 //! may have forgotten, whatever its disk holds.
 //!
-//! That bound is wrong once a later incarnation has taken part. In a group of up to four voters,
+//! That bound is wrong once a later incarnation has taken part. In a group of up to three voters,
 //! each way out of isolation needs the witness: it answers a probe, it leads, or it confirms another
 //! leader. So the witness gives the record to one incarnation only, and discards it when it hears
 //! from another leader or candidate. A second witness would not learn that the first was used.
@@ -15,8 +15,8 @@
 use std::time::Duration;
 
 use pagestage_proto::StoreNodeId;
+use raft::INVALID_ID;
 use raft::eraftpb::{EntryType, MessageType};
-use raft::{GetEntriesContext, INVALID_ID};
 use serde::{Deserialize, Serialize};
 
 use crate::message::{Body, GroupMessage, LogSummary, NO_INCARNATION};
@@ -24,8 +24,8 @@ use crate::quarantine::Quarantine;
 use crate::storage::LogPosition;
 use crate::{Bug, Environment, Replica};
 
-/// With more voters, a majority can exclude both a replica and its witness.
-const MAX_WITNESSED_VOTERS: usize = 4;
+/// With more voters, a replica can leave isolation without its witness (R19).
+const MAX_WITNESSED_VOTERS: usize = 3;
 
 /// A record is valid for this many times the witness's `node_timeout`.
 const RECORD_LIFETIME_TIMEOUTS: u32 = 5;
@@ -295,20 +295,18 @@ impl<E: Environment> Replica<E> {
     }
 
     fn is_witnessed_voter(&self, node: StoreNodeId) -> bool {
-        let voters = &self.get_configuration().voters;
-        self.is_released() && voters.len() <= MAX_WITNESSED_VOTERS && voters.contains(&node)
+        let configuration = self.get_configuration();
+        self.is_released()
+            && !configuration.is_joint()
+            && configuration.voters.len() <= MAX_WITNESSED_VOTERS
+            && configuration.voters.contains(&node)
     }
 
     /// Returns whether this replica and `peer` are voters, and this log has no change of that ahead.
     /// Every majority includes one of the two, so if both check it, no change is committed elsewhere.
     fn has_stable_voters(&self, peer: StoreNodeId) -> bool {
-        let log = &self.node.raft.raft_log;
-        let configuration_index = self.get_configuration().index;
-        let first_index = log.applied.max(configuration_index) + 1;
         self.is_witnessed_voter(self.config.node_id)
             && self.is_witnessed_voter(peer)
-            && (log.entries(first_index, None, GetEntriesContext::empty(false))).is_ok_and(
-                |entries| (entries.iter()).all(|entry| entry.entry_type == EntryType::EntryNormal),
-            )
+            && !self.has_unapplied_entry(|entry_type| entry_type != EntryType::EntryNormal)
     }
 }

@@ -50,6 +50,9 @@ pub enum AdminRequest {
     /// Lets the receiving process found a new cluster, unless it knows of an existing one (R7). A
     /// majority of the founders must receive it. It fails retryably until the cluster has members.
     BootstrapCluster,
+    /// Gives each group four to six voters where the members allow it, or returns to three (R22). The
+    /// groups convert in the background.
+    SetExtraVoters(bool),
 }
 
 /// The answer to an [`AdminRequest`].
@@ -159,6 +162,8 @@ pub struct ReplicaStatus {
     pub commit_index: u64,
     pub applied_index: u64,
     pub voters: Vec<StoreNodeId>,
+    /// The voters are changing, and `voters` has the old and the new ones (R20).
+    pub is_joint: bool,
     /// The peers that a quarantined replica is waiting to hear from.
     pub missing_peers: Vec<StoreNodeId>,
     /// On a leader, the nodes of the placement that are unreachable or still catching up. The

@@ -118,6 +118,7 @@ fn get_foreground_permission(request: &Request) -> Permission {
         Request::Admin(request) => match request {
             AdminRequest::GetNodeStatus | AdminRequest::GetCurrentClusterMap => ReadStatus,
             AdminRequest::AddNode(_)
+            | AdminRequest::SetExtraVoters(_)
             | AdminRequest::DrainNode(_)
             | AdminRequest::RemoveNode(_)
             | AdminRequest::OverrideQuarantine

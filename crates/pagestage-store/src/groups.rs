@@ -648,7 +648,9 @@ impl Groups {
         let mut replicas = state.get_replicas(GroupId::Metadata).to_vec();
         replicas.sort();
         let planner = self.create_planner(state);
+        let status = self.get_metadata_group().get_status();
         planner.plan_repair(GroupId::Metadata).is_some()
-            || self.get_metadata_group().get_status().voters != replicas
+            || status.is_joint
+            || status.voters != replicas
     }
 }

@@ -37,6 +37,10 @@ pub enum FaultCommand {
         /// The number of faults in each schedule
         #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(..=100_000))]
         faults: u32,
+        /// Use six voters in three zones for an even seed, and four voters for an odd one. Each
+        /// schedule then starts with a dead zone or node plus further failures
+        #[arg(long)]
+        extra_voters: bool,
         #[command(flatten)]
         arguments: RunArguments,
     },
@@ -168,10 +172,11 @@ pub fn run_command(command: FaultCommand, json_output: bool) -> Result<ExitCode>
         FaultCommand::Run {
             seeds,
             faults,
+            extra_voters,
             arguments,
         } => {
             return arguments.run_jobs(seeds, json_output, |seed, options| {
-                run_schedule(seed, faults, options)
+                run_schedule(seed, faults, extra_voters, options)
             });
         }
         FaultCommand::Sweep {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt;
 
-use pagestage_consensus::LogPosition;
+use pagestage_consensus::{Configuration, LogPosition};
 use pagestage_proto::admin::{GroupId, ReplicaRole};
 use pagestage_proto::{HistoryId, StoreNodeId};
 use raft::eraftpb::Entry;
@@ -17,7 +17,7 @@ use crate::world::{Millis, ReplicaHandle, World, to_node_id};
 pub enum Property {
     /// Within a history, a node has one vote per term, a term has one leader, and an index has one committed entry and one state.
     OneHistory,
-    /// No leader, no majority of released voters and no final state lacks a committed entry. Only an
+    /// No leader, no half of the voters that is released and no final state lacks a committed entry. Only an
     /// override after the loss of a disk may lose one.
     NoLoss,
     /// A read barrier includes every write that was acknowledged before it.
@@ -65,9 +65,9 @@ struct HistoryRecord {
     /// The term and the candidate of each node's last vote.
     votes: BTreeMap<usize, (u64, ReplicaHandle)>,
     commit_position: LogPosition,
-    /// The term and the voters of the first replica that saw `commit_position` as committed.
+    /// The term and the configuration of the first replica that saw `commit_position` as committed.
     commit_term: u64,
-    voters: Vec<StoreNodeId>,
+    configuration: Configuration,
     acknowledged_index: u64,
 }
 
@@ -100,8 +100,9 @@ impl Checker {
     pub fn get_latest_voters(&self, group: GroupId) -> Option<(HistoryId, &[StoreNodeId])> {
         let mut records =
             (self.records).range((group, HistoryId::ORIGINAL)..=(group, HistoryId(u64::MAX)));
-        let ((_, history), record) = records.rfind(|(_, record)| !record.voters.is_empty())?;
-        Some((*history, &record.voters))
+        let ((_, history), record) =
+            records.rfind(|(_, record)| !record.configuration.voters.is_empty())?;
+        Some((*history, &record.configuration.voters))
     }
 
     /// `replica` considers `entry` committed. Returns whether it is the first to do so.
@@ -119,9 +120,7 @@ impl Checker {
         if is_new {
             (record.commit_position, record.commit_term) =
                 (LogPosition::from_entry(entry), replica.get_term());
-            record
-                .voters
-                .clone_from(&replica.get_configuration().voters);
+            record.configuration.clone_from(replica.get_configuration());
         }
         is_new
     }
@@ -242,7 +241,10 @@ impl World {
         };
         if let Some((vote_term, candidate)) = previous_vote
             && (term < vote_term || (is_vote && term == vote_term && receiver != candidate.node))
-            && record.voters.contains(&to_node_id(candidate.node))
+            && record
+                .configuration
+                .voters
+                .contains(&to_node_id(candidate.node))
             && let Some(hosted) = self.find_replica_mut(candidate)
             && hosted.campaign_term == vote_term
             && hosted.replica.get_term() == vote_term
@@ -259,13 +261,14 @@ impl World {
         }
     }
 
-    /// Released voters trust their logs, so a majority of them without a committed entry could elect a
-    /// leader that lacks it. This finds that state without waiting for the election.
+    /// Released voters trust their logs, so a majority must have each committed entry or be quarantined.
+    /// Otherwise an election can lose it, with an even number of voters after the loss of one more disk.
+    /// This finds that state without waiting for the election.
     pub fn check_released_voters(&mut self, group: GroupId, history: HistoryId) {
         let Some(record) = self.checker.records.get(&(group, history)) else {
             return;
         };
-        let lacks_entry = |voter: &&StoreNodeId| {
+        let lacks_entry = |voter: StoreNodeId| {
             self.find_replica(voter.0 as usize, group)
                 .is_some_and(|hosted| {
                     hosted.replica.is_released()
@@ -273,9 +276,13 @@ impl World {
                         && hosted.replica.get_last_position() < record.commit_position
                 })
         };
-        if 2 * record.voters.iter().filter(lacks_entry).count() > record.voters.len() {
+        let lacks_majority = |voters: &Vec<StoreNodeId>| {
+            2 * voters.iter().filter(|voter| lacks_entry(**voter)).count() >= voters.len().max(1)
+        };
+        // The old voters alone commit the entry that starts a joint configuration.
+        if (record.configuration.list_voter_sets().iter()).all(lacks_majority) {
             let detail = format!(
-                "a majority of the voters of {group} is released without the committed {:?}",
+                "half of the voters of {group} are released without the committed {:?}",
                 record.commit_position
             );
             self.checker.report_violation(Property::NoLoss, detail);

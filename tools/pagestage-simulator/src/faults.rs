@@ -5,14 +5,14 @@
 
 use pagestage_consensus::MetadataCommand;
 use pagestage_proto::DatabaseId;
-use pagestage_proto::admin::GroupId;
+use pagestage_proto::admin::{GroupId, ReplicaRole};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use crate::disk::Disk;
 use crate::hosting::build_address;
 use crate::network::{NodeSet, Partition};
-use crate::process::{HostedReplica, Replica};
+use crate::process::{ELECTION_TIMEOUT_MS, HostedReplica, Replica};
 use crate::workload::Proposer;
 use crate::world::{Event, Millis, Node, World, to_node_id};
 
@@ -39,18 +39,20 @@ pub(crate) enum Fault {
     /// Cuts a random half of the links from each node.
     CutRandomLinks,
     CutLink,
+    /// A leader or a candidate reaches only some voters, and one of those then forgets its answer.
+    HideAnswer,
     /// A failure detector is wrong.
     SuspectLeader,
     /// A client cannot reach a leader.
     RequestTakeover,
     /// Gives a group another placement, as overlapping decisions of the planner can.
     MoveGroup,
-    /// Drains a node or cancels its drain, adds a node, or removes one stopped node.
+    /// Drains a node or cancels its drain, adds a node, removes one stopped node, or switches the extra voters.
     ChangeMembers,
     Override,
 }
 
-pub(crate) const FAULTS: [Fault; 18] = {
+pub(crate) const FAULTS: [Fault; 19] = {
     use Fault::*;
     [
         Crash,
@@ -66,6 +68,7 @@ pub(crate) const FAULTS: [Fault; 18] = {
         IsolateNode,
         SplitNetwork,
         CutLink,
+        HideAnswer,
         SuspectLeader,
         RequestTakeover,
         MoveGroup,
@@ -235,6 +238,7 @@ impl World {
                 let peer = self.choose_member(group);
                 self.add_partition(1 << node, 1 << peer, end_time);
             }
+            Fault::HideAnswer => self.hide_answer(node, group),
             Fault::SuspectLeader | Fault::RequestTakeover => {
                 self.disturb_leader(node, group, fault)
             }
@@ -250,7 +254,57 @@ impl World {
         }
     }
 
-    fn crash_node(&mut self, node: usize) {
+    /// Delays the messages from `node`, if it campaigns, or else from the leader, to all but a few voters.
+    /// One of those restarts from a backup once it has answered, and cannot reach the sender.
+    fn hide_answer(&mut self, node: usize, group: GroupId) {
+        let is_candidate =
+            |hosted: &&HostedReplica| hosted.replica.get_role() == ReplicaRole::Candidate;
+        let hosted =
+            (self.find_replica(node, group).filter(is_candidate)).or(self.find_leader(group));
+        let Some(sender) = hosted.map(|hosted| hosted.handle.node) else {
+            return;
+        };
+        let voter = self.choose_member(group);
+        let mut reached_nodes: NodeSet = 1 << voter;
+        for _ in 0..self.rng.random_range(0..3) {
+            reached_nodes |= 1 << self.choose_member(group);
+        }
+        let answer_delay = 2 * (self.profile.max_network_delay_ms + self.profile.max_disk_delay_ms);
+        let end_time = self.get_time()
+            + answer_delay
+            + ELECTION_TIMEOUT_MS
+            + self.draw_delay(2 * ELECTION_TIMEOUT_MS);
+        self.partitions.push(Partition {
+            senders: 1 << sender,
+            receivers: !reached_nodes,
+            is_buffering: true,
+            end_time,
+        });
+        let has_elections = self.rng.random_bool(0.5);
+        for node in 0..self.nodes.len() {
+            if node == sender || (node != voter && !has_elections) {
+                self.nodes[node].timer_resume_time = end_time + ELECTION_TIMEOUT_MS;
+            }
+        }
+        self.back_up_disk(voter);
+        if let GroupId::Database(database) = group {
+            self.send_request_to(database);
+        }
+        let silent_nodes = (reached_nodes | 1 << sender) & !(1 << voter);
+        self.schedule_event(
+            answer_delay,
+            Event::ForgetAnswer(voter, silent_nodes, end_time),
+        );
+    }
+
+    pub fn forget_answer(&mut self, voter: usize, silent_nodes: NodeSet, end_time: Millis) {
+        if self.is_injecting_faults {
+            self.push_partition(1 << voter, silent_nodes, end_time + ELECTION_TIMEOUT_MS);
+            self.damage_disk(voter, Fault::RestoreDisk);
+        }
+    }
+
+    pub fn crash_node(&mut self, node: usize) {
         if self.nodes[node].process.is_some() {
             self.stop_process(node);
             self.schedule_start(node);
@@ -285,7 +339,7 @@ impl World {
     }
 
     /// If another node's disk has not caught up, that one is damaged again instead.
-    fn damage_disk(&mut self, node: usize, fault: Fault) {
+    pub fn damage_disk(&mut self, node: usize, fault: Fault) {
         let node = (self.damaged_node.filter(|node| !self.has_caught_up(*node))).unwrap_or(node);
         self.damaged_node = Some(node);
         self.counts.damaged_disks += 1;
@@ -385,6 +439,10 @@ impl World {
     }
 
     fn change_members(&mut self, node: usize) {
+        if self.rng.random_bool(0.2) {
+            self.profile.has_extra_voters ^= true;
+            return;
+        }
         let Some(leader) = self.find_running_metadata_leader() else {
             return;
         };

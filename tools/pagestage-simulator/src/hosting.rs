@@ -305,6 +305,10 @@ impl World {
             })
         } else if !unrecorded_zones.is_empty() {
             Some(MetadataCommand::SetZones(unrecorded_zones))
+        } else if state.has_extra_voters != self.profile.has_extra_voters {
+            Some(MetadataCommand::SetExtraVoters(
+                self.profile.has_extra_voters,
+            ))
         } else {
             Planner::new(
                 state,

@@ -28,6 +28,12 @@ struct Arguments {
     /// The size of each cluster. By default, the seed selects it.
     #[arg(long, value_parser = clap::value_parser!(u32).range(3..=100))]
     nodes: Option<u32>,
+    /// Whether each cluster starts with extra voters. By default, the seed selects it.
+    #[arg(long)]
+    extra_voters: Option<bool>,
+    /// Let most faults hide an answer that its sender then forgets.
+    #[arg(long)]
+    hide_answers: bool,
     /// Enable a deliberate bug, such as SkipQuarantine.
     #[arg(long, value_parser = parse_bug)]
     bug: Option<Bug>,
@@ -44,6 +50,8 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let options = Options {
         node_count: arguments.nodes,
+        has_extra_voters: arguments.extra_voters,
+        hides_answers: arguments.hide_answers,
         bug: arguments.bug,
         verbosity: arguments.verbose,
         ..Options::default()

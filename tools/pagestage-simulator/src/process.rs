@@ -10,7 +10,7 @@ use pagestage_consensus::{
     StartTimeTable, StartTimes, StoredReplica, list_founders,
 };
 use pagestage_proto::admin::{GroupId, ReplicaRole};
-use pagestage_proto::{HistoryId, StoreNodeId};
+use pagestage_proto::{DatabaseId, HistoryId, StoreNodeId};
 use raft::eraftpb::Entry;
 use rand::RngExt;
 
@@ -63,6 +63,10 @@ impl Environment for SimulatedEnvironment {
 
     fn has_saved_start_time(&self, node: StoreNodeId) -> bool {
         self.shared.table.borrow().has_saved_start_time(node)
+    }
+
+    fn get_start_time(&self, node: StoreNodeId) -> u64 {
+        self.shared.table.borrow().get_start_time(node)
     }
 
     fn list_configured_nodes(&self) -> BTreeSet<StoreNodeId> {
@@ -335,7 +339,10 @@ impl World {
         if shutdown.remaining_replicas.is_empty() || time >= shutdown.deadline {
             self.stop_process(node);
             self.schedule_start(node);
-            return self.fire_trigger(node, Trigger::Shutdown);
+            // The leader is usually the witness.
+            let leader = (self.find_leader(GroupId::Database(DatabaseId(0))))
+                .map(|hosted| hosted.handle.node);
+            return self.fire_trigger_with_peer(node, leader, Trigger::Shutdown);
         }
         self.get_process(node).shutdown = Some(shutdown);
         self.schedule_for_process(SHUTDOWN_STEP_MS, node, ProcessEvent::AdvanceShutdown);

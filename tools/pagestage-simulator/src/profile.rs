@@ -13,6 +13,10 @@ use crate::world::{Millis, Rng};
 pub struct Options {
     /// By default, the seed selects it.
     pub node_count: Option<u32>,
+    /// The cluster's setting at its start. By default, the seed selects it.
+    pub has_extra_voters: Option<bool>,
+    /// Most faults hide an answer that its sender then forgets.
+    pub hides_answers: bool,
     pub bug: Option<Bug>,
     /// The operator does not stop a removed node that has started again.
     pub keeps_removed_node: bool,
@@ -25,6 +29,8 @@ pub(crate) struct Profile {
     /// Node `index` is in zone `index % zone_count`. Zero means that no node has a zone.
     pub zone_count: u32,
     pub database_count: u32,
+    /// The operator can change it.
+    pub has_extra_voters: bool,
     pub node_timeout_ms: Millis,
     pub max_message_bytes: u64,
     pub max_unapplied_bytes: u64,
@@ -60,9 +66,11 @@ fn choose_value<T: Copy>(rng: &mut Rng, values: &[T]) -> T {
 
 impl Profile {
     pub fn draw(rng: &mut Rng, options: &Options) -> Self {
+        let has_extra_voters = options.has_extra_voters.unwrap_or(rng.random_bool(0.4));
         let drawn_node_count = match rng.random_range(0..2000) {
             0 => rng.random_range(25..=100),
             1..20 => rng.random_range(8..=24),
+            _ if has_extra_voters => choose_value(rng, &[4, 4, 4, 5, 5, 6, 6, 7]),
             _ => choose_value(rng, &[3, 3, 3, 4, 4, 5, 5, 6, 7]),
         };
         let node_count = options.node_count.unwrap_or(drawn_node_count);
@@ -76,7 +84,11 @@ impl Profile {
         }
         let mut profile = Self {
             node_count,
-            zone_count: choose_value(rng, &[0, 0, 3]),
+            has_extra_voters,
+            zone_count: match has_extra_voters && node_count >= 6 {
+                true => choose_value(rng, &[0, 3, 3, 3, 4]),
+                false => choose_value(rng, &[0, 0, 3]),
+            },
             database_count: rng.random_range(1..=(node_count / 3).max(1)),
             node_timeout_ms: choose_value(rng, &[1500, 3000, 120_000]),
             max_message_bytes: choose_value(rng, &[1, 1 << 10, 1 << 20]),
@@ -106,6 +118,20 @@ impl Profile {
         if rng.random_bool(0.3) {
             profile.focus_on_quarantine(rng);
         }
+        if options.hides_answers {
+            profile.focus_on_quarantine(rng);
+            profile.faults = vec![Fault::HideAnswer, Fault::SuspectLeader, Fault::Shutdown];
+            profile.max_fault_interval_ms = 2000;
+            profile
+                .triggers
+                .iter_mut()
+                .for_each(|(trigger, probability)| {
+                    *probability *= f64::from(matches!(
+                        trigger,
+                        Trigger::Campaign | Trigger::Shutdown | Trigger::Append
+                    ))
+                });
+        }
         profile
     }
 
@@ -121,6 +147,7 @@ impl Profile {
             Shutdown,
             MoveGroup,
             EmptyDisk,
+            HideAnswer,
         ] {
             self.faults
                 .extend(std::iter::repeat_n(fault, choose_value(rng, &[0, 0, 1, 3])));

@@ -2,14 +2,17 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use pagestage_consensus::{DiskUsage, Health, Planner};
 use pagestage_proto::admin::GroupId;
 use pagestage_proto::{DatabaseId, StoreNodeId};
 use rand::RngExt;
+use rand::seq::{IndexedRandom, IteratorRandom};
 
 use crate::checker::{Property, Violation};
-use crate::process::{Process, Replica};
+use crate::faults::Fault;
+use crate::process::{HostedReplica, Process, Replica};
 use crate::profile::Options;
-use crate::world::{Event, Millis, World};
+use crate::world::{Event, Millis, World, to_node_id};
 
 const POLL_INTERVAL_MS: Millis = 100;
 
@@ -29,6 +32,8 @@ pub struct Counts {
     pub overrides: u64,
     /// Schedules in which overrides of old disks lost every copy of a log.
     pub lost_groups: u64,
+    /// Crashes and damaged disks that followed the permanent failure of a node or a zone.
+    pub second_failures: u64,
     pub history_changes: u64,
     pub elections: u64,
     pub configuration_changes: u64,
@@ -46,6 +51,7 @@ impl Counts {
         self.damaged_disks += other.damaged_disks;
         self.overrides += other.overrides;
         self.lost_groups += other.lost_groups;
+        self.second_failures += other.second_failures;
         self.history_changes += other.history_changes;
         self.elections += other.elections;
         self.configuration_changes += other.configuration_changes;
@@ -93,12 +99,20 @@ impl World {
         self.run_faults();
         self.wait_until("the end of the faults", true, Self::check_convergence)?;
         for group in self.list_groups() {
-            let leader = self.find_leader(group).expect("the group has converged");
+            self.check_final_state(group);
+        }
+        match self.profile.has_extra_voters {
+            true => self.fail_twice(),
+            false => self.fail_permanently(),
+        }
+    }
+
+    fn check_final_state(&mut self, group: GroupId) {
+        if let Some(leader) = self.find_leader(group) {
             let (history, machine) = (leader.get_history_id(), leader.machine.clone());
             self.checker
                 .check_final_state(group, history, &machine.borrow());
         }
-        self.fail_permanently()
     }
 
     fn print_replicas(&self) {
@@ -193,15 +207,14 @@ impl World {
 
     fn has_quorum_without(&self, group: GroupId, node: StoreNodeId) -> bool {
         self.find_leader(group).is_some_and(|leader| {
-            let is_released = |voter: &&StoreNodeId| {
-                **voter != node
+            let is_released = |voter: StoreNodeId| {
+                voter != node
                     && (self.find_replica(voter.0 as usize, group)).is_some_and(|hosted| {
                         hosted.replica.is_released()
                             && hosted.get_history_id() == leader.get_history_id()
                     })
             };
-            let voters = &leader.replica.get_configuration().voters;
-            2 * voters.iter().filter(is_released).count() > voters.len()
+            leader.replica.get_configuration().is_quorum(is_released)
         })
     }
 
@@ -223,7 +236,7 @@ impl World {
         };
         (self
             .iterate_replicas(group)
-            .map(|hosted| &hosted.replica.get_configuration().voters))
+            .flat_map(|hosted| hosted.replica.get_configuration().list_voter_sets()))
         .any(|voters| 2 * voters.iter().filter(is_empty).count() > voters.len())
     }
 
@@ -263,6 +276,82 @@ impl World {
         let node = self.rng.random_range(0..self.nodes.len());
         self.destroy_node(node);
         self.wait_until("a permanent failure", false, Self::check_writes)
+    }
+
+    /// A node or its zone fails and never returns, and another node then crashes or loses its disk. The
+    /// databases must accept writes once that one has restarted, if their placements promise it (R22).
+    fn fail_twice(&mut self) -> Option<()> {
+        self.wait_until("the last move", true, Self::check_idle_planner)?;
+        let metadata_node = self.find_leader(GroupId::Metadata)?.handle.node;
+        let state = self.get_process(metadata_node).get_metadata();
+        let (zones, node_count) = (state.build_zone_map(), self.nodes.len());
+        let mut placements = (state.placements.values()).map(|placement| &placement.replicas);
+        if placements.clone().any(|replicas| replicas.len() < 4) {
+            return self.fail_permanently();
+        }
+        let survives_zone = placements
+            .all(|replicas| replicas.len() == 6 || zones.count_domains(replicas) == replicas.len());
+        let first_node = to_node_id(self.rng.random_range(0..node_count));
+        let mut dead_nodes = Vec::from_iter((0..node_count).map(to_node_id));
+        dead_nodes.retain(|node| {
+            *node == first_node || (survives_zone && zones.shares_domain(&[first_node], *node))
+        });
+        (dead_nodes.iter()).for_each(|node| self.destroy_node(node.0 as usize));
+        let delay = self.draw_duration(2000);
+        self.run_for(delay);
+
+        let node = (0..node_count)
+            .filter(|node| !self.nodes[*node].is_dead)
+            .choose(&mut self.rng)?;
+        // After an empty disk, a metadata group without a leader waits for the nodes that do not vote.
+        let voters = state.get_replicas(GroupId::Metadata);
+        let is_live =
+            |voter: &&StoreNodeId| !dead_nodes.contains(voter) && voter.0 as usize != node;
+        let survives_disk = 2 * voters.iter().filter(is_live).count() > voters.len()
+            || dead_nodes.iter().all(|node| voters.contains(node));
+        self.damaged_node = None;
+        match [Fault::Crash, Fault::EmptyDisk, Fault::RestoreDisk].choose(&mut self.rng) {
+            Some(&fault) if fault != Fault::Crash && survives_disk => self.damage_disk(node, fault),
+            _ => self.crash_node(node),
+        }
+        self.counts.second_failures += 1;
+        self.wait_until("a second failure", false, |world| {
+            let is_applied = |leader: &HostedReplica| {
+                leader.machine.borrow().position == leader.replica.get_last_position()
+            };
+            let mut groups = world.list_groups().into_iter().skip(1);
+            world.check_writes()?;
+            match groups.find(|group| !world.find_leader(*group).is_some_and(is_applied)) {
+                Some(group) => Err(format!("{group} has no leader that has applied its log")),
+                None => Ok(()),
+            }
+        })?;
+        (self.list_groups().into_iter().skip(1)).for_each(|group| self.check_final_state(group));
+        Some(())
+    }
+
+    fn check_idle_planner(&self) -> Result<(), String> {
+        self.check_convergence()?;
+        let node = (self
+            .find_leader(GroupId::Metadata)
+            .map(|leader| leader.handle.node))
+        .expect("the group has converged");
+        let state = (self.nodes[node].process.as_ref())
+            .expect("a leader runs")
+            .get_metadata();
+        let leaders = (self.list_groups().into_iter()).filter_map(|group| {
+            Some((
+                group,
+                self.find_leader(group)?.replica.build_leader_report()?,
+            ))
+        });
+        let planner = Planner::new(&state, |_| Health::Reachable, DiskUsage::default());
+        match planner.plan_command(leaders.collect()) {
+            None if state.has_extra_voters && self.collect_unrecorded_zones(&state).is_empty() => {
+                Ok(())
+            }
+            command => Err(format!("the planner still has {command:?}")),
+        }
     }
 
     fn check_writes(&self) -> Result<(), String> {
@@ -308,6 +397,7 @@ impl World {
         let (configuration, machine) =
             (leader.replica.get_configuration(), leader.machine.borrow());
         if configuration.voters != replicas
+            || configuration.is_joint()
             || machine.position != leader.replica.get_last_position()
         {
             return Err(format!(

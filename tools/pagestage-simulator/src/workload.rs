@@ -58,6 +58,10 @@ impl World {
         let delay = 1 + self.draw_delay(max_interval / u64::from(self.profile.database_count));
         self.schedule_event(delay, Event::Request);
         let database = DatabaseId(self.rng.random_range(0..self.profile.database_count));
+        self.send_request_to(database);
+    }
+
+    pub fn send_request_to(&mut self, database: DatabaseId) {
         let group = GroupId::Database(database);
         if !self.is_injecting_faults && self.checker.has_made_progress(group) {
             return;

@@ -14,7 +14,7 @@ use rand::{RngExt, SeedableRng};
 use crate::checker::{Checker, combine_hashes};
 use crate::disk::{Disk, Machine};
 use crate::faults::Trigger;
-use crate::network::{Envelope, Partition};
+use crate::network::{Envelope, NodeSet, Partition};
 use crate::process::{HostedReplica, Process};
 use crate::profile::{Options, Profile};
 use crate::schedule::Counts;
@@ -47,6 +47,8 @@ pub(crate) enum Event {
     Request,
     RandomFault,
     TriggeredFault(usize, Option<usize>, Trigger),
+    /// The node restarts from a backup, and cannot reach these nodes until after this time.
+    ForgetAnswer(usize, NodeSet, Millis),
 }
 
 pub(crate) enum ProcessEvent {
@@ -259,6 +261,9 @@ impl World {
             }
             Event::Start(node) => self.start_process(node),
             Event::Request => self.send_request(),
+            Event::ForgetAnswer(node, silent_nodes, end_time) => {
+                self.forget_answer(node, silent_nodes, end_time)
+            }
             Event::RandomFault => self.inject_random_fault(),
             Event::TriggeredFault(node, peer, trigger) => {
                 self.inject_triggered_fault(node, peer, trigger)

@@ -25,6 +25,7 @@ fn seeded_schedules_keep_every_property() {
     // A change that keeps the faults from reaching these paths must not pass.
     for count in [
         counts.damaged_disks,
+        counts.second_failures,
         counts.history_changes,
         counts.configuration_changes,
         counts.snapshots,
@@ -59,11 +60,58 @@ fn a_seed_repeats_exactly() {
     );
 }
 
-/// Each search ends at its first violation, usually within a few hundred schedules.
+const SAFETY: &[Property] = {
+    use Property::*;
+    &[OneHistory, NoLoss, Linearizability, Assertions]
+};
+
+/// The search ends at its first violation, usually within a few hundred schedules.
+fn assert_bug_is_found(bug: Bug, properties: &[Property], correct_options: &Options) {
+    let options = Options {
+        bug: Some(bug),
+        ..correct_options.clone()
+    };
+    let found = (0..20_000).find_map(|seed| {
+        let violation = run_schedule(seed, &options).violation?;
+        properties
+            .contains(&violation.property)
+            .then_some((seed, violation))
+    });
+    let (seed, violation) = found.unwrap_or_else(|| panic!("no schedule has found {bug:?}"));
+    println!("{bug:?}: seed {seed}: {violation}");
+    assert_eq!(
+        run_schedule(seed, &options).violation,
+        Some(violation),
+        "{bug:?}"
+    );
+    assert_eq!(
+        run_schedule(seed, correct_options).violation,
+        None,
+        "{bug:?}"
+    );
+}
+
+#[test]
+fn each_seeded_bug_of_four_voters_is_found_and_repeats() {
+    let options = Options {
+        node_count: Some(4),
+        has_extra_voters: Some(true),
+        hides_answers: true,
+        ..Options::default()
+    };
+    for bug in [
+        Bug::HearTooFewVoters,
+        Bug::CountReplacedProcess,
+        Bug::IgnoreSilentCandidate,
+        Bug::SkipJointConfiguration,
+    ] {
+        assert_bug_is_found(bug, SAFETY, &options);
+    }
+    assert_eq!(run_until_violation(1000, &options).violations, []);
+}
+
 #[test]
 fn each_seeded_bug_is_found_and_repeats() {
-    use Property::*;
-    const SAFETY: &[Property] = &[OneHistory, NoLoss, Linearizability, Assertions];
     for (bug, properties) in [
         (Bug::SkipQuarantine, SAFETY),
         (Bug::AnswerBeforeSync, SAFETY),
@@ -73,30 +121,9 @@ fn each_seeded_bug_is_found_and_repeats() {
         (Bug::VoteForAnyLog, SAFETY),
         (Bug::VoteInReportedTerm, SAFETY),
         (Bug::IgnoreHistory, SAFETY),
-        (Bug::RequireLearnerPosition, &[Progress]),
+        (Bug::RequireLearnerPosition, &[Property::Progress]),
     ] {
-        let options = Options {
-            bug: Some(bug),
-            ..Options::default()
-        };
-        let found = (0..20_000).find_map(|seed| {
-            let violation = run_schedule(seed, &options).violation?;
-            properties
-                .contains(&violation.property)
-                .then_some((seed, violation))
-        });
-        let (seed, violation) = found.unwrap_or_else(|| panic!("no schedule has found {bug:?}"));
-        println!("{bug:?}: seed {seed}: {violation}");
-        assert_eq!(
-            run_schedule(seed, &options).violation,
-            Some(violation),
-            "{bug:?}"
-        );
-        assert_eq!(
-            run_schedule(seed, &Options::default()).violation,
-            None,
-            "{bug:?}"
-        );
+        assert_bug_is_found(bug, properties, &Options::default());
     }
 }
 

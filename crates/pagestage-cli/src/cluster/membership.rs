@@ -72,6 +72,16 @@ pub fn bootstrap_cluster(cluster: &ClusterDirectory) -> Result<Report> {
     Ok(Report::new("The cluster is founded", json!({})))
 }
 
+pub fn set_extra_voters(cluster: &ClusterDirectory, is_enabled: bool) -> Result<Report> {
+    (cluster.create_client()?)
+        .send_admin_request(Route::AnyNode, AdminRequest::SetExtraVoters(is_enabled))?;
+    let state = if is_enabled { "on" } else { "off" };
+    Ok(Report::new(
+        format!("Extra voters are {state}; the groups convert in the background"),
+        json!({"extra_voters": is_enabled}),
+    ))
+}
+
 pub fn add_node(selector: &StoreNodeSelector, address: String) -> Result<Report> {
     selector.change_membership(AdminRequest::AddNode(StoreAddress {
         id: selector.node,

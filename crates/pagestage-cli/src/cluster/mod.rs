@@ -55,6 +55,15 @@ pub enum ClusterCommand {
     },
     /// Remove a drained or unreachable store node
     RemoveNode(StoreNodeSelector),
+    /// Give each database four to six replicas, so that it survives a dead node or zone plus a crash
+    SetExtraVoters {
+        /// With off, each database returns to three replicas
+        #[arg(value_name = "on|off", action = clap::ArgAction::Set, hide_possible_values = true)]
+        #[arg(value_parser = clap::builder::BoolishValueParser::new())]
+        is_enabled: bool,
+        #[command(flatten)]
+        cluster: ClusterDirectory,
+    },
     /// Let a restarted store node vote although one of its peers is missing
     OverrideQuarantine {
         #[command(flatten)]
@@ -85,6 +94,10 @@ pub fn run_command(command: ClusterCommand) -> Result<Report> {
             membership::drain_node(&selector, !no_wait)
         }
         ClusterCommand::RemoveNode(selector) => membership::remove_node(&selector),
+        ClusterCommand::SetExtraVoters {
+            is_enabled,
+            cluster,
+        } => membership::set_extra_voters(&cluster, is_enabled),
         ClusterCommand::OverrideQuarantine { selector, .. } => {
             membership::override_quarantine(&selector)
         }

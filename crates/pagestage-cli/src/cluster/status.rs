@@ -314,7 +314,7 @@ impl ClusterStatus {
     }
 
     /// A removed node counts towards a group's quorum until the group has dropped it, even after
-    /// its replacement has caught up. One more failure would then leave two of four voters.
+    /// its replacement has caught up. One more failure would then leave the old voters without a majority.
     fn check_voters(&mut self, members: &[StoreNodeId]) {
         for group in &self.groups {
             for voter in group.replicas.iter().filter(|node| !members.contains(node)) {
@@ -439,6 +439,7 @@ mod tests {
                 commit_index: 1,
                 applied_index: 1,
                 voters: [0, 1, 2].map(StoreNodeId).to_vec(),
+                is_joint: false,
                 missing_peers: Vec::new(),
                 lagging_peers: Vec::new(),
             };

@@ -149,6 +149,7 @@ fn each_request_is_allowed_for_exactly_its_roles() {
         (AdminRequest::RemoveNode(absent_node), OPERATORS),
         (AdminRequest::OverrideQuarantine, OPERATORS),
         (AdminRequest::BootstrapCluster, OPERATORS),
+        (AdminRequest::SetExtraVoters(false), OPERATORS),
     ];
     assert_all_variants(admin_cases.iter().map(|(request, _)| request));
     let mut cases = vec![

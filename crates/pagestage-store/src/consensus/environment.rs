@@ -44,6 +44,10 @@ impl Environment for NodeEnvironment {
         self.context.network.has_saved_start_time(node)
     }
 
+    fn get_start_time(&self, node: StoreNodeId) -> u64 {
+        self.context.network.get_start_time(node)
+    }
+
     fn list_configured_nodes(&self) -> BTreeSet<StoreNodeId> {
         self.context.network.get_member_lists().list_all_nodes()
     }

@@ -153,6 +153,11 @@ impl Network {
         self.registry.is_replaced(node, start_time)
     }
 
+    /// Returns the latest known start time of a process of `node`, or zero.
+    pub(super) fn get_start_time(&self, node: StoreNodeId) -> u64 {
+        self.registry.get_start_time(node)
+    }
+
     /// Returns whether the latest known start time of `node` is on this node's disk.
     pub(crate) fn has_saved_start_time(&self, node: StoreNodeId) -> bool {
         self.registry.has_saved_start_time(node)

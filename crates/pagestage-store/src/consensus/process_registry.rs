@@ -94,6 +94,10 @@ impl ProcessRegistry {
         self.table.read().get_start_times().clone()
     }
 
+    pub(super) fn get_start_time(&self, node: StoreNodeId) -> u64 {
+        self.table.read().get_start_time(node)
+    }
+
     pub(super) fn has_saved_start_time(&self, node: StoreNodeId) -> bool {
         self.table.read().has_saved_start_time(node) || is_mutated(Mutation::AcceptReplacedProcess)
     }

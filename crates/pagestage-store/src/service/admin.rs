@@ -82,6 +82,7 @@ impl Service {
                 deadline = Instant::now() + REQUEST_TIMEOUT;
                 MetadataCommand::AddNode(member)
             }
+            AdminRequest::SetExtraVoters(is_enabled) => MetadataCommand::SetExtraVoters(is_enabled),
             AdminRequest::DrainNode(node) => MetadataCommand::DrainNode(node),
             AdminRequest::RemoveNode(node) => {
                 self.check_removal(node, deadline)?;

@@ -12,6 +12,7 @@ mod process;
 mod proxy;
 pub mod report;
 pub mod schedule;
+mod second_failure;
 mod settings;
 mod store;
 pub mod sweep;

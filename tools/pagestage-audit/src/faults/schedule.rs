@@ -51,17 +51,33 @@ impl Step {
 
 /// Runs the schedule of `seed`. The seed fixes the settings, the faults and the clients' choices;
 /// the operating system still decides the interleaving.
-pub fn run_schedule(seed: u64, fault_count: u32, options: &RunOptions) -> Result<RunReport> {
+pub fn run_schedule(
+    seed: u64,
+    fault_count: u32,
+    has_extra_voters: bool,
+    options: &RunOptions,
+) -> Result<RunReport> {
     let mut rng = StdRng::seed_from_u64(seed);
     let (mut settings, testbed_seed) = (ClusterSettings::generate(&mut rng), rng.random());
     let steps = Vec::from_iter((0..fault_count).map(|_| Step::generate(&mut rng)));
     settings.has_proxy = (steps.iter()).any(|step| step.kind == FaultKind::ReplacedNodeReturns);
+    if has_extra_voters {
+        (settings.store_node_count, settings.has_zones) =
+            [(6, true), (4, false)][seed as usize % 2];
+    }
     run_testbed(
         format!("seed-{seed}"),
         testbed_seed,
         settings,
         options,
-        |testbed| run_steps(testbed, &steps),
+        |testbed| {
+            if has_extra_voters {
+                testbed.add_extra_voters()?;
+                testbed.fail_beside_dead_zone()?;
+                testbed.wait_for_readiness()?;
+            }
+            run_steps(testbed, &steps)
+        },
     )
 }
 
