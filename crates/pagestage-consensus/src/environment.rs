@@ -103,6 +103,8 @@ pub enum Bug {
     IgnoreSilentCandidate,
     /// One voter joins or leaves without a joint configuration.
     SkipJointConfiguration,
+    /// A follower does not take the leadership from a node that has left the cluster.
+    FollowRemovedLeader,
 }
 
 /// One atomic change to a group's log.

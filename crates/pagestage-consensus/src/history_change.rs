@@ -7,8 +7,8 @@
 //! 2. A quorum has confirmed a leader of another history since the replica last took part in its
 //!    own. That quorum intersects each quorum of the replica's history, which therefore has ended.
 //! 3. It is isolated and has no log, and a peer has a later history.
-//! 4. It is isolated, and each majority has a voter that has committed in one later history. That group
-//!    may need this replica to elect a leader (R19).
+//! 4. It is isolated, and a later history has committed an entry. That history includes the replica's log,
+//!    or has a voter in each majority. The group may need this replica to elect a leader (R19).
 //!
 //! The replica stops at once. Its node then closes it, and opens it again in the new history: as an old
 //! disk if the new history includes its log, and otherwise as an empty one.
@@ -181,17 +181,21 @@ impl<E: Environment> Replica<E> {
 
     pub(crate) fn handle_foreign_summary(&mut self, summary: &ReplicaSummary) {
         let history = &summary.history;
-        let has_committed = |voter| {
-            self.get_answer(voter).is_some_and(|answer| {
-                answer.history == *history && answer.commit_position > history.get_fork_position()
-            })
+        let has_committed = |answer: &ReplicaSummary| {
+            answer.history == *history && answer.commit_position > history.get_fork_position()
         };
         let is_superseded = || {
-            let configuration = &summary.log.configuration;
+            let commit_index = self.node.raft.raft_log.committed;
             self.tick_count >= ELECTION_TICKS as u64
                 && history.has_same_creation(self.get_history())
-                && !configuration.voters.is_empty()
-                && configuration.intersects_each_majority(has_committed)
+                && has_committed(summary)
+                && (history.includes_log(
+                    self.get_history(),
+                    self.get_last_position(),
+                    commit_index,
+                ) || (summary.log.configuration).intersects_each_majority(|voter| {
+                    self.get_answer(voter).is_some_and(has_committed)
+                }))
         };
         // An overridden replica waits for its invitation, which the next incarnation could not accept.
         if self.quarantine == Quarantine::Isolated

@@ -70,11 +70,12 @@ impl Placement {
     }
 
     /// `is_current` says that the metadata has every change from before the start of the process.
-    pub fn build_target(&self, zones: &ZoneMap, is_current: bool) -> Target {
+    pub fn build_target(&self, state: &ClusterState, zones: &ZoneMap, is_current: bool) -> Target {
         Target {
             voters: self.replicas.clone(),
             zones: zones.clone(),
             informed_nodes: self.replicas.clone(),
+            removed_nodes: state.former_members.clone(),
             is_current,
             ..Target::default()
         }

@@ -210,6 +210,14 @@ impl<E: Environment> Replica<E> {
         if is_first_target && self.get_leader().is_none() {
             self.search_for_leader();
         }
+        // A removed node receives no placement, so as the leader it would never start its replacement.
+        if let Some(leader) = self.get_followed_leader()
+            && self.target.removed_nodes.contains(&leader)
+            && self.can_campaign()
+            && !self.environment.has_bug(Bug::FollowRemovedLeader)
+        {
+            self.node.transfer_leader(to_raft_id(self.config.node_id));
+        }
         self.advance_membership();
     }
 
@@ -336,10 +344,9 @@ impl<E: Environment> Replica<E> {
     pub(crate) fn accept_takeover(&mut self, sender: StoreNodeId) -> bool {
         let is_accepted = self.is_leader()
             && self.tick_count >= self.next_transfer_tick
-            && self.target.voters.contains(&sender)
             && self.is_suitable_successor(sender);
         if is_accepted {
-            tracing::warn!(group = %self.id, successor = %sender, "a client cannot reach this node; transferring leadership");
+            tracing::warn!(group = %self.id, successor = %sender, "a client cannot reach this node, or it was removed; transferring leadership");
             self.next_transfer_tick = self.tick_count + TRANSFER_INTERVAL_TICKS;
         }
         is_accepted

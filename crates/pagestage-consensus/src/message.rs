@@ -101,7 +101,7 @@ pub(crate) struct ReplicaSummary {
     pub(crate) is_overridden: bool,
     /// The log has an unapplied change of an earlier release, which used no joint configuration (R20).
     pub(crate) has_single_step_change: bool,
-    /// In the metadata group, the nodes that have left the cluster.
+    /// The nodes that have left the cluster.
     pub(crate) removed_nodes: BTreeSet<StoreNodeId>,
 }
 

@@ -3,12 +3,13 @@
 //!
 //! Run it with `cargo run --release --example measure_replication [FILE]`, where
 //! `FILE` has the pages to log, such as a PostgreSQL heap segment. The default is a random page.
+//! With `VOTER_COUNT=4` or `6`, the store has that many nodes and extra voters.
 
 use std::error::Error;
 use std::time::{Duration, Instant};
 
-use pagestage_client::{ClientConfig, LogAppender, StoreClient};
-use pagestage_proto::admin::{GroupId, ReplicaRole};
+use pagestage_client::{ClientConfig, LogAppender, Route, StoreClient};
+use pagestage_proto::admin::{AdminRequest, GroupId, ReplicaRole};
 use pagestage_proto::{
     BlockNumber, DatabaseId, Fork, Generation, PAGE_SIZE, PageImage, PageRange, ReadPoint, Record,
     RelationId, RelationNumber, Visibility, WriterId,
@@ -53,13 +54,24 @@ fn wait_for_preferred_leader(cluster: &TestCluster) {
 
 fn main() -> Result<(), Box<dyn Error>> {
     let start = Instant::now();
-    let mut cluster = TestCluster::start(3);
+    let voter_count = std::env::var("VOTER_COUNT").map_or(Ok(3), |text| text.parse())?;
+    let mut cluster = TestCluster::start_with_config(voter_count, |config| {
+        config.zone = (voter_count == 6).then(|| (config.node_id.0 % 3).to_string());
+    });
     let mut client = StoreClient::new(&ClientConfig::new(
         cluster.cluster_id(),
         cluster.list_addresses(),
     ))?;
+    if voter_count > 3 {
+        cluster.wait_until_ready();
+        client.send_admin_request(Route::AnyNode, AdminRequest::SetExtraVoters(true))?;
+    }
     let (writer_epoch, last_lsn) = client.attach_writer(DATABASE, WriterId(1), false)?;
     println!("first start and attach: {:.0?}", start.elapsed());
+    println!(
+        "replicas: {}",
+        client.fetch_current_cluster_map()?.placements[&DATABASE].len()
+    );
 
     let mut appender = LogAppender::new(&client, writer_epoch, last_lsn);
     let relation = RelationId {

@@ -408,7 +408,7 @@ impl Groups {
                 let has_current_metadata = self.has_current_metadata.load(Ordering::Relaxed);
                 self.set_target(
                     &replica.group,
-                    placement.build_target(&zones, has_current_metadata),
+                    placement.build_target(&state, &zones, has_current_metadata),
                 );
             }
         }

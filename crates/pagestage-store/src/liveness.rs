@@ -37,6 +37,8 @@ pub(crate) struct Liveness {
     node_timeout: Duration,
     reports: RwLock<HashMap<StoreNodeId, (NodeReport, Instant)>>,
     degradations: Mutex<HashMap<StoreNodeId, Degradation>>,
+    /// Since when each node has reported that it does not hear most of the reachable nodes.
+    inbound_failure_times: Mutex<HashMap<StoreNodeId, Instant>>,
 }
 
 impl Liveness {
@@ -47,14 +49,40 @@ impl Liveness {
             node_timeout: config.node_timeout,
             reports: RwLock::default(),
             degradations: Mutex::default(),
+            inbound_failure_times: Mutex::default(),
         }
     }
 
     pub(crate) fn record_report(&self, node: StoreNodeId, report: NodeReport) {
+        // If only this node's messages were lost, the sender would still hear the others.
+        let lacks_round_trips = !report.silent_peers.is_empty() && {
+            let mut peers = self.collect_values(|_| ());
+            peers.remove(&node);
+            let silent_peers = report
+                .silent_peers
+                .iter()
+                .filter(|peer| peers.contains_key(peer));
+            2 * silent_peers.count() > peers.len()
+        };
+        match lacks_round_trips {
+            true => {
+                _ = (self.inbound_failure_times.lock().entry(node)).or_insert_with(Instant::now)
+            }
+            false => _ = self.inbound_failure_times.lock().remove(&node),
+        }
         self.reports.write().insert(node, (report, Instant::now()));
     }
 
+    /// A node that sends but has not received for `node_timeout` is lost too.
     pub(crate) fn get_health(&self, node: StoreNodeId) -> Health {
+        let failure_time = self.inbound_failure_times.lock().get(&node).copied();
+        match failure_time.is_some_and(|time| time.elapsed() >= self.node_timeout) {
+            true => Health::Lost,
+            false => self.get_reported_health(node),
+        }
+    }
+
+    fn get_reported_health(&self, node: StoreNodeId) -> Health {
         let report_age = self
             .reports
             .read()
@@ -82,8 +110,12 @@ impl Liveness {
         }
     }
 
+    /// Returns whether the reports of `node` arrive.
     pub(crate) fn is_reachable(&self, node: StoreNodeId) -> bool {
-        !matches!(self.get_health(node), Health::Unreachable | Health::Lost)
+        !matches!(
+            self.get_reported_health(node),
+            Health::Unreachable | Health::Lost
+        )
     }
 
     /// Counts `interval` against each node that is full, or slow in one of `placements`.

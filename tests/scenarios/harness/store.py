@@ -106,6 +106,16 @@ class Store(Cluster):
             self.wait_until_healthy(timeout_s)
         return self
 
+    def add_extra_voters(self, voter_count: int) -> None:
+        """Turns the extra voters on, and waits until each group has `voter_count` of them."""
+        self.run_command("cluster", "set-extra-voters", "on").require_success()
+
+        def is_converted() -> bool:
+            status = self.get_status()
+            return bool(status["healthy"]) and all(len(group["replicas"]) == voter_count for group in status["groups"])
+
+        wait_until(is_converted, 90, f"conversion to {voter_count} voters")
+
     def stop_node(self, node: int, signal_number: int = signal.SIGKILL) -> int:
         self.processes[node].send_signal(signal_number)
         return self.processes[node].wait(60)

@@ -69,8 +69,6 @@ def test_blocked_append_connection_stalls_database(testbed, is_control):
     assert_correct(result.exit_code == 0, f"import of one page: {result}")
 
 
-@pytest.mark.duration(65)
-@pytest.mark.known_issue
 def test_inbound_partition_prevents_replacement(testbed, is_control):
     """A node can send but not receive. A spare node must take its replicas within six times node_timeout. The control
     kills that node instead.
@@ -86,6 +84,8 @@ def test_inbound_partition_prevents_replacement(testbed, is_control):
         add_rules("partition", "input", [f"ip daddr {get_store_host(node)} tcp dport {STORE_PORT} drop"])
     is_replaced = poll_until(lambda: node not in store.get_group("database 0").get("replicas", [node]), 60, 1)
     assert_correct(is_replaced, f"store-{node} has is_replaced={is_replaced}; problems: {store.list_problems()}")
+    result = store.run_command("cluster", "remove-node", f"store-{node}", timeout_s=60)
+    assert_correct(result.exit_code == 0, f"remove-node: {result}")
 
 
 @pytest.mark.duration(70)

@@ -87,15 +87,14 @@ def test_dead_bystander_stalls_metadata(testbed, is_control, is_added):
     assert_correct(is_served, f"all voters run; is_served={is_served}; problems: {store.list_problems()}")
 
 
-@pytest.mark.duration(75)
-@pytest.mark.known_issue
 @pytest.mark.parametrize("is_witness_restarted", [False, True], ids=["crash", "witness_restart"])
 def test_dead_node_and_crash(testbed, is_control, is_witness_restarted):
-    """One node is dead, and another crashes. With `is_witness_restarted` it stops cleanly instead, and its witness then
-    restarts. Two replicas run and can communicate, so they must accept writes. The control has one clean restart only.
+    """One of four voters is dead, and another crashes. With `is_witness_restarted` it stops cleanly instead, and a
+    third one then restarts. The three that run must accept writes. The control has one clean restart only.
     """
-    store = testbed.create_store(settings=RETAINED_LOG_SETTINGS)
+    store = testbed.create_store(4, RETAINED_LOG_SETTINGS)
     compute = store.start_with_remote_compute(database=1)
+    store.add_extra_voters(4)
     store.stop_node(2)
     compute.import_relation(1, 1, write_random_pages(testbed.root / "pages", 1), timeout_s=90).require_success()
     store.stop_node(1, signal.SIGTERM if is_control or is_witness_restarted else signal.SIGKILL)

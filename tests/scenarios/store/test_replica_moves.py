@@ -212,19 +212,16 @@ def assert_import_succeeds(store, compute, leader):
     assert_correct(result.exit_code == 0, f"voters={get_voters(store, leader)}; import: {result}")
 
 
-@pytest.mark.duration(80)
-@pytest.mark.known_issue(is_timing_dependent=True)
-def test_four_voters(testbed, is_control):
-    """A second node is lost after a replacement was promoted and before the dead voter is removed. The database must
-    accept writes. The control loses the second node after the removal.
+def test_second_failure_during_move(testbed, is_control):
+    """A second node is lost after a replacement was promoted and before the dead voter is removed. A database with
+    six voters must accept writes. The control loses the second node after the removal.
     """
-    # With six nodes, the metadata group has five voters and survives both failures.
-    store = testbed.create_store(6, {**RETAINED_LOG_SETTINGS, "replication.node_timeout": "3s"})
+    store = testbed.create_store(9, {**RETAINED_LOG_SETTINGS, "replication.node_timeout": "3s"}, zones="abc" * 3)
     compute = store.start_with_remote_compute(database=1)
     import_page(compute, 1, timeout_s=90).require_success()
-    store.wait_until_healthy(90)
+    store.add_extra_voters(6)
     group = store.get_group("database 1")
-    first_node, second_node = (node for node in group["replicas"] if node != group["leader"])
+    first_node, second_node, *_ = (node for node in group["replicas"] if node != group["leader"])
     store.stop_node(first_node)
     wait_for_new_voter(store, group, first_node if is_control else None)
     if is_control:
@@ -233,8 +230,6 @@ def test_four_voters(testbed, is_control):
     assert_import_succeeds(store, compute, group["leader"])
 
 
-@pytest.mark.duration(75)
-@pytest.mark.known_issue(is_timing_dependent=True)
 def test_zone_loss_during_move(testbed, is_control):
     """A zone is lost while a database's replica moves within it. The database must accept writes. The control loses the
     zone after the move.

@@ -170,7 +170,10 @@ impl World {
                 _ => {}
             }
             if let Some(handle) = self.find_handle(node, group) {
-                self.set_target(handle, placement.build_target(&zones, has_current_metadata));
+                self.set_target(
+                    handle,
+                    placement.build_target(&state, &zones, has_current_metadata),
+                );
             }
         }
         if needs_barrier && is_serving && !has_passed_barrier {

@@ -54,7 +54,6 @@ fn main() -> ExitCode {
         hides_answers: arguments.hide_answers,
         bug: arguments.bug,
         verbosity: arguments.verbose,
-        ..Options::default()
     };
     let start_time = Instant::now();
     let limits = Limits {

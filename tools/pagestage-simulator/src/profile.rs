@@ -18,8 +18,6 @@ pub struct Options {
     /// Most faults hide an answer that its sender then forgets.
     pub hides_answers: bool,
     pub bug: Option<Bug>,
-    /// The operator does not stop a removed node that has started again.
-    pub keeps_removed_node: bool,
     pub verbosity: u8,
 }
 
@@ -36,6 +34,8 @@ pub(crate) struct Profile {
     pub max_unapplied_bytes: u64,
     pub max_retained_bytes: u64,
     pub has_failure_detector: bool,
+    /// The operator does not stop a removed node that has started again.
+    pub keeps_removed_node: bool,
     /// The probability of a database's checkpoint at each tick.
     pub checkpoint_probability: f64,
     pub max_request_interval_ms: Millis,
@@ -95,6 +95,7 @@ impl Profile {
             max_unapplied_bytes: choose_value(rng, &[4 << 10, 32 << 20]),
             max_retained_bytes: choose_value(rng, &[0, 4 << 10, 256 << 20]),
             has_failure_detector: rng.random_bool(0.7),
+            keeps_removed_node: rng.random_bool(0.5),
             checkpoint_probability: choose_value(rng, &[0.0, 0.05, 0.5]),
             max_request_interval_ms: choose_value(rng, &[60, 200, 600, 2000]),
             max_network_delay_ms: choose_value(rng, &[2, 10, 40]),

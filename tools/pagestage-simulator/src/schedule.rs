@@ -173,8 +173,7 @@ impl World {
 
     /// Does what the manual asks of an operator. Every other stall must end by itself.
     fn repair_stalls(&mut self) {
-        // A removed node that runs again has outdated placements, and would not hand over a group. It
-        // is stopped once no group needs its vote.
+        // A removed node that runs again is stopped once no group needs its vote.
         let states =
             (self.nodes.iter().filter_map(|node| node.process.as_ref())).map(Process::get_metadata);
         let state = match self.find_leader(GroupId::Metadata) {
@@ -184,7 +183,7 @@ impl World {
         let removed_nodes = state
             .map(|state| state.former_members.clone())
             .unwrap_or_default();
-        let is_stopping_allowed = !self.options.keeps_removed_node;
+        let is_stopping_allowed = !self.profile.keeps_removed_node;
         for node in removed_nodes.iter().filter(|_| is_stopping_allowed) {
             if self
                 .list_groups()

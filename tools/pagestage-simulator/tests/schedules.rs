@@ -126,14 +126,3 @@ fn each_seeded_bug_is_found_and_repeats() {
         assert_bug_is_found(bug, properties, &Options::default());
     }
 }
-
-/// A known issue: see `journal/bugs/removed-node-keeps-leading.md`.
-#[test]
-#[should_panic(expected = "and the placement")]
-fn known_issue_a_removed_node_that_runs_again_prevents_a_move() {
-    let options = Options {
-        keeps_removed_node: true,
-        ..Options::default()
-    };
-    assert_eq!(run_until_violation(20_000, &options).violations, []);
-}

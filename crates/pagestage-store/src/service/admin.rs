@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use pagestage_consensus::MetadataCommand;
+use pagestage_consensus::{Health, MetadataCommand};
 use pagestage_proto::admin::{AdminRequest, AdminResponse, GroupId, MemberStatus, NodeStatus};
 use pagestage_proto::{ReaderLeaseId, StoreError, StoreMember, StoreNodeId};
 use pagestage_transport::{Identity, Permission};
@@ -106,6 +106,8 @@ impl Service {
                 .collect_values(|report| report.is_drained)
                 .get(&node),
         ) {
+            // It sends but does not receive, so it would never learn of a drain.
+            (_, Some(_)) if self.groups.liveness.get_health(node) == Health::Lost => Ok(()),
             (Some(member), Some(false)) if member.is_draining => Err(build_unavailable_error(
                 format!("store node {node} has not finished draining"),
             )),

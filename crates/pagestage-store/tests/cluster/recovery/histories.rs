@@ -561,22 +561,15 @@ fn files_with_an_entry_that_the_log_has_replaced_are_rebuilt() {
     }
 }
 
-/// A known issue: see `journal/history-identifier.md`.
 #[test]
-#[should_panic(expected = "the group waits for an override")]
-fn known_issue_a_node_that_missed_an_override_and_an_empty_disk_stop_the_group() {
+fn a_node_that_missed_an_override_helps_after_the_loss_of_a_disk() {
     let mut cluster = start_with_relations();
     (1..3).for_each(|node| cluster.stop_node(node));
     cluster.start_node(1);
     recover_with_overrides(&cluster, &[0, 1]);
     restart_with_empty_disks(&mut cluster, &[1]);
     cluster.start_node(2);
-    let mut client = create_client(&cluster);
-    client.set_timeout(Some(3 * STALL_DURATION));
-    let result = client.get_latest_lsn(DATABASE);
-    recover_with_overrides(&cluster, &[0, 1, 2]);
     assert_relations(&cluster, DATABASE, &[0, 1, 2], &[KEPT_NUMBERS]);
-    result.expect("the group waits for an override");
 }
 
 #[test]
