@@ -58,6 +58,7 @@ so `git grep -l WORD journal/bugs` finds the reports on a subject. [Known issues
 - [Restarting with a disk that may be old](restart-quarantine.md)
 - [Naming the history that an override starts](history-identifier.md)
 - [Running consensus under deterministic simulation](consensus-simulation.md)
+- [Surviving a dead zone plus a crash with even voter counts](even-voter-counts.md)
 - [Surviving the loss of a zone](zones.md)
 - [Keeping a replaced writer from giving stale answers](read-lease.md)
 - [Identifying a writer and its log](writer-identity.md)

@@ -49,5 +49,6 @@ Three other stalls were errors of the simulated operator, or limits of the desig
 
 ## For even voter counts
 
+These notes preceded [that work](even-voter-counts.md).
 The checks count majorities of whatever voters a configuration has. Joint consensus needs both sets in `Configuration` and in `check_released_voters`. A log-only voter needs an exception from the equal states of `check_group`.
 "A dead zone plus one crash" is one more step in `fail_permanently`, which has no operator. The forgotten-vote rules for five voters are where the search is weakest, so that work should start with the five bugs above.

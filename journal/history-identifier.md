@@ -44,4 +44,4 @@ Two more faults were found by reading. A holder took `Reclaimable` from any one 
 - A group whose replicas all return to older disks needs no override, so it keeps its history. It skips LSNs, but uses the lost epochs again.
 - A cluster that `bootstrap` founds a second time has the same original history as the first. [A founding ID](bugs/second-bootstrap-mixed-logs.md) separates their nodes, and the gap at a database's first attach their LSNs.
 - The source first trusted that its checkpoint is a prefix of its log. It now [compares their terms](bugs/checkpoint-outside-its-log.md).
-- A node that has missed an override counts as an empty disk until it returns. If a second disk is lost meanwhile, the group waits for another override, although the third node has all data.
+- A node that has missed an override counts as an empty disk until it joins the new history. It first needed a leader for that, and [now does not](even-voter-counts.md#what-the-simulator-found) if the history includes its log.

@@ -13,3 +13,5 @@ history proceeds in the second, and loses a commit to a single restored disk, wh
 A persisted witness record fails likewise if the witness also restarts: it may have committed with store-2 in between, and have been restored.
 
 **Tests.** `an_operator_ends_the_stall_of_one_dead_node_and_one_crash` and `a_witness_vouches_for_one_restart_only` assert the stall and its remedies.
+
+**Later.** The proof holds only for three voters. [Four or six](../even-voter-counts.md) survive these failures, which the scenario `dead_node_and_crash` now requires.

@@ -150,10 +150,14 @@ impl<E: Environment> Replica<E> {
             shutdown: Shutdown::default(),
             last_observation: None,
         };
-        replica.submit_write(log.removal, Vec::new());
         for entry in &log.configuration_changes {
             replica.apply_configuration_change(entry)?;
         }
+        // Each write has the applied index of the whole replay. After a crash that kept only an earlier
+        // one, the next replay would skip the remaining changes.
+        replica.effects.clear();
+        replica.pending_writes.clear();
+        replica.submit_write(log.removal, Vec::new());
         replica.enter_history(entrance);
         Ok(replica)
     }

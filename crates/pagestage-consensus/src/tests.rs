@@ -64,15 +64,19 @@ fn create_isolated_replica(peers: &[StoreNodeId]) -> TestReplica {
     open_replica(peers, false)
 }
 
-fn open_replica(peers: &[StoreNodeId], is_complete: bool) -> TestReplica {
-    let config = ReplicaConfig {
+fn build_config() -> ReplicaConfig {
+    ReplicaConfig {
         node_id: StoreNodeId(0),
         configured_nodes: vec![StoreNodeId(0)],
         node_timeout: Duration::from_mins(2),
         max_message_bytes: 1 << 20,
         max_unapplied_bytes: 32 << 20,
         max_retained_bytes: 256 << 20,
-    };
+    }
+}
+
+fn open_replica(peers: &[StoreNodeId], is_complete: bool) -> TestReplica {
+    let config = build_config();
     let mut state = DurableState::default();
     state.configuration.voters = [&[config.node_id], peers].concat();
     let log = RecoveredLog {
@@ -401,6 +405,46 @@ fn build_summary(last_index: u64, quarantine: Quarantine, is_overridden: bool) -
 }
 
 #[test]
+fn the_first_write_has_every_replayed_change_of_the_members() {
+    let changes = [1, 2].map(|index| {
+        let change = ConfChange {
+            change_type: ConfChangeType::AddLearnerNode,
+            node_id: 1 + index,
+            ..ConfChange::default()
+        };
+        Entry {
+            entry_type: EntryType::EntryConfChange,
+            index,
+            data: change.write_to_bytes().unwrap().into(),
+            ..Entry::default()
+        }
+    });
+    let mut state = DurableState::default();
+    (state.configuration.voters, state.commit_index) = (vec![StoreNodeId(0)], 2);
+    let log = RecoveredLog {
+        storage: ReplicaStorage::new(state),
+        applied_index: 2,
+        is_complete: false,
+        removal: None,
+        configuration_changes: changes.into(),
+    };
+    let (group, entrance) = (GroupId::Metadata, Entrance::Isolated);
+    let mut replica =
+        Replica::open(group, build_config(), FixedEnvironment, log, entrance, 0).unwrap();
+    let Some(Effect::Write(LogWrite {
+        state: StoredReplica::Live(state),
+        ..
+    })) = replica.pop_effect()
+    else {
+        panic!("the first effect is no write");
+    };
+    assert_eq!(
+        (state.applied_index, state.configuration.learners),
+        (2, PEERS.into())
+    );
+}
+
+#[test]
 fn one_of_four_voters_leaves_isolation_with_two_durable_answers() {
     let peers = [1, 2, 3].map(StoreNodeId);
     for (answer_count, has_saved_start_time, has_single_step_change, expected_term) in [
@@ -453,11 +497,6 @@ fn an_override_from_before_a_peer_took_part_forks_nothing() {
             step_response(&mut replica, PEERS[1], MessageType::MsgHeartbeatResponse, 0);
         }
         replica.suspect_node(PEERS[0]);
-        deliver_summary(
-            &mut replica,
-            PEERS[1],
-            build_summary(2, Quarantine::Isolated, true),
-        );
         (0..2 * ELECTION_TICKS).for_each(|_| replica.tick());
         deliver_summary(
             &mut replica,

@@ -1,0 +1,3 @@
+# Even voter counts
+
+## What the simulator found
