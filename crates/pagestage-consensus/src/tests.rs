@@ -445,6 +445,24 @@ fn the_first_write_has_every_replayed_change_of_the_members() {
 }
 
 #[test]
+fn a_follower_requests_the_leadership_of_a_removed_node() {
+    for removed_node in PEERS {
+        let mut replica = create_replica(&PEERS);
+        append_removal(&mut replica);
+        replica.set_target(Target {
+            removed_nodes: [removed_node].into(),
+            ..Target::default()
+        });
+        complete_writes(&mut replica);
+        let has_request = replica.effects.iter().any(|effect| {
+            matches!(effect, Effect::Send(_, message) if message.get_raft_message()
+                .is_some_and(|message| message.msg_type == MessageType::MsgTransferLeader))
+        });
+        assert_eq!(has_request, removed_node == PEERS[0]);
+    }
+}
+
+#[test]
 fn one_of_four_voters_leaves_isolation_with_two_durable_answers() {
     let peers = [1, 2, 3].map(StoreNodeId);
     for (answer_count, has_saved_start_time, has_single_step_change, expected_term) in [
@@ -456,7 +474,11 @@ fn one_of_four_voters_leaves_isolation_with_two_durable_answers() {
         (3, true, false, 1),
     ] {
         let mut replica = create_isolated_replica(&peers);
-        replica.node.mut_store().state.configuration.index = 1;
+        replica.set_target(Target {
+            informed_nodes: replica.get_configuration().voters.clone(),
+            is_current: true,
+            ..Target::default()
+        });
         for peer in &peers[..answer_count] {
             let summary = ReplicaSummary {
                 has_single_step_change,
@@ -636,6 +658,8 @@ fn a_replica_that_needs_the_log_of_an_overridden_peer_accepts_an_override() {
         replica.handle_admission(1, LogPosition { term: 1, index: 3 });
         append_removal(&mut replica);
         replica.suspect_node(PEERS[0]);
+        // The leader has restarted, so its next message has another incarnation.
+        replica.peers.remove(&PEERS[0]);
         deliver_summary(
             &mut replica,
             PEERS[0],
