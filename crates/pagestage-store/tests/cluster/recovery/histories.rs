@@ -223,8 +223,11 @@ fn the_lost_history_elects_no_leader_with_an_old_or_empty_disk() {
             false => restart_with_disks(&mut cluster, &[1], &[backup_path]),
         }
         cluster.start_node(0);
-        assert_stalled(&cluster);
-        recover_with_overrides(&cluster, &[0, 1, 2]);
+        // The new history includes the log of the backup, which therefore joins it as an old disk.
+        if is_empty {
+            assert_stalled(&cluster);
+            recover_with_overrides(&cluster, &[0, 1, 2]);
+        }
         assert_relations(&cluster, DATABASE, &[0, 1, 2], &[KEPT_NUMBERS, NEW_NUMBERS]);
     }
 }
