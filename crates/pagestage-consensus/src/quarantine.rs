@@ -580,12 +580,13 @@ impl<E: Environment> Replica<E> {
             {
                 self.list_required_peers()
             }
-            // This replica may need the log of a peer that only a fork can release.
+            // This replica may need the log or the vote of a peer that only a fork can give it.
             peers if peers.is_empty() => {
                 let mut peers = self.list_required_peers();
                 peers.retain(|peer| {
                     (self.get_answer(*peer)).is_some_and(|answer| {
-                        answer.is_overridden && answer.quarantine == Quarantine::Isolated
+                        (answer.is_overridden && answer.quarantine == Quarantine::Isolated)
+                            || !self.is_own_history(answer.history.get_id())
                     })
                 });
                 peers

@@ -309,6 +309,14 @@ impl World {
         let survives_disk = 2 * voters.iter().filter(is_live).count() > voters.len()
             || dead_nodes.iter().all(|node| voters.contains(node));
         self.damaged_node = None;
+        // A disk from a fork that was abandoned needs an override, as any interrupted override can.
+        let checker = &self.checker;
+        self.nodes[node].backups.retain(|backup| {
+            backup.logs.iter().all(|(group, log)| {
+                let history = log.state.clone().get_history_mut().get_id();
+                (checker.get_latest_voters(*group)).is_none_or(|(latest, _)| history <= latest)
+            })
+        });
         match [Fault::Crash, Fault::EmptyDisk, Fault::RestoreDisk].choose(&mut self.rng) {
             Some(&fault) if fault != Fault::Crash && survives_disk => self.damage_disk(node, fault),
             _ => self.crash_node(node),
