@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::extent_format::ExtentHeader;
 use crate::{
-    BuildId, BuilderKey, ExtentDescriptor, ExtentId, HistoryId, Manifest, StoreError, StoreNodeId,
+    BuildId, BuilderKey, DatabaseId, ExtentDescriptor, ExtentId, Generation, HistoryId, Manifest,
+    StoreError, StoreNodeId,
 };
 
 /// Number of copies that an extent has when enough nodes are reachable (R2).
@@ -64,6 +65,30 @@ pub enum Disposition {
     Reclaimable,
 }
 
+/// Number of buckets into which a replica divides its retained builds, by generation (R18).
+pub const BUILD_BUCKET_COUNT: usize = 256;
+
+/// What a holder asks a replica of one database.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DispositionQuery {
+    pub database: DatabaseId,
+    /// [`DispositionReport::digest`] of this replica's last report.
+    pub known_digest: Option<u64>,
+    pub generations: Vec<Generation>,
+}
+
+/// The answer to a [`DispositionQuery`]. The digests cover each [`Disposition::Committed`] in it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DispositionReport {
+    pub history: HistoryId,
+    /// Covers the generation and the extent count of each retained build.
+    pub digest: u64,
+    /// The same for each bucket. Empty if `digest` is the known one.
+    pub bucket_digests: Vec<u64>,
+    /// In the order of [`DispositionQuery::generations`].
+    pub dispositions: Vec<Disposition>,
+}
+
 /// A request on the bulk channel. A database's writer may acquire credits, and put, list and
 /// discard extents; only store nodes send the other requests, and put the extents of rewrites.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,7 +113,7 @@ pub enum BulkRequest {
     /// when the copy is durable, or [`BulkResponse::Throttled`].
     CopyExtent(ExtentDescriptor),
     /// Answers [`BulkResponse::Dispositions`], in the same order.
-    GetDispositions(Vec<BuildId>),
+    GetDispositions(Vec<DispositionQuery>),
     /// A replica that has applied the build's commit in that history answers
     /// [`BulkResponse::Manifest`].
     GetManifest(BuildId, HistoryId),
@@ -106,6 +131,9 @@ pub enum BulkRequest {
     DiscardExtents(BuildId, Vec<u32>),
     /// Like [`Self::AcquireExtentCredit`], from the builder to which the build is assigned (B5).
     AcquireBuilderCredit(CreditRequest, BuilderKey),
+    /// Answers [`BulkResponse::InventoryDigests`] for the builds in order, or for the first of them
+    /// if their files need a long scan.
+    GetInventoryDigests(Vec<BuildId>),
 }
 
 /// A successful response on the bulk channel.
@@ -125,7 +153,7 @@ pub enum BulkResponse {
         stored_bytes: u32,
     },
     /// `None` unless the node has a replica that is out of quarantine.
-    Dispositions(Vec<Option<(HistoryId, Disposition)>>),
+    Dispositions(Vec<Option<DispositionReport>>),
     Manifest(Arc<Manifest>),
     /// The extent has arrived intact, and is not yet durable.
     Received {
@@ -137,6 +165,8 @@ pub enum BulkResponse {
     /// Bytes of the extent are arriving. Any number of these precede the answer to a put or to
     /// [`BulkRequest::CopyExtent`], so that the client can tell a slow link from a lost node.
     InProgress,
+    /// Each covers what [`BulkRequest::ListExtents`] would answer for one build.
+    InventoryDigests(Vec<u64>),
 }
 
 /// What a database's leader needs to know about a node to plan repairs.

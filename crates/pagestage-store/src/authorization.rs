@@ -154,6 +154,7 @@ fn get_bulk_permission(
         | BulkRequest::GetExtent(_)
         | BulkRequest::CopyExtent(_)
         | BulkRequest::GetDispositions(_)
+        | BulkRequest::GetInventoryDigests(_)
         | BulkRequest::GetManifest(..)
         | BulkRequest::TakeRetainedExtent(_)
         | BulkRequest::ReleaseExtents(..) => Replicate,

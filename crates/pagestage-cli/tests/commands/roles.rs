@@ -235,6 +235,7 @@ fn each_request_is_allowed_for_exactly_its_roles() {
         (BulkRequest::GetExtent(extent), &[STORE]),
         (BulkRequest::CopyExtent(descriptor), &[STORE]),
         (BulkRequest::GetDispositions(Vec::new()), &[STORE]),
+        (BulkRequest::GetInventoryDigests(vec![build]), &[STORE]),
         (BulkRequest::GetManifest(build, Default::default()), &[STORE]),
         (BulkRequest::TakeRetainedExtent(extent), &[STORE]),
         (BulkRequest::ReleaseExtents(build, Vec::new()), &[STORE]),

@@ -51,17 +51,22 @@ impl Inventory {
         let requests = holders.clone().map(|holder| (holder, &request));
         let results = pool.call_all(requests, timeout);
 
-        let mut copies = HashMap::new();
+        let mut inventory = Self {
+            copies: HashMap::new(),
+        };
         for (holder, result) in holders.zip(results) {
             match result {
-                Ok(BulkResponse::Extents(headers)) => {
-                    let entries = headers.iter().map(|header| (header.id.sequence, *header));
-                    copies.insert(holder.id, entries.collect());
-                }
+                Ok(BulkResponse::Extents(headers)) => inventory.record_copies(holder.id, &headers),
                 result => tracing::debug!(node = %holder.id, ?result, "cannot list extents"),
             }
         }
-        Self { copies }
+        inventory
+    }
+
+    /// Records that `node` has exactly the copies with `headers`.
+    pub fn record_copies(&mut self, node: StoreNodeId, headers: &[ExtentHeader]) {
+        let entries = headers.iter().map(|header| (header.id.sequence, *header));
+        self.copies.insert(node, entries.collect());
     }
 
     /// Returns whether `node` answered.

@@ -34,5 +34,7 @@ define_metrics! {
     reclaim_backlog_bytes: Gauge = "Size of the extents that wait for deletion",
     damaged_extents: Counter = "Copies that failed a read or a checksum, other than those that a crash tore",
     repaired_extents: Counter = "Copies that this node rebuilt from other nodes",
+    outcome_queries: Counter = "Builds whose outcome this node has asked their replicas for",
+    inventory_queries: Counter = "Lists of a build's copies that this node has requested for audits",
     under_replicated_extents: Gauge = "Extents of led databases with too few good copies",
 }

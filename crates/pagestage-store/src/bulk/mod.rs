@@ -3,8 +3,11 @@
 
 mod balance;
 mod buffer;
+mod catalog;
 mod config;
+mod inventory;
 mod metrics;
+mod pending_builds;
 mod prepare;
 mod reclaim;
 mod relay;
@@ -39,6 +42,7 @@ use prometheus_client::registry::Registry;
 
 use crate::database::{BuildExtents, ExtentRelocation};
 use buffer::BufferPool;
+use catalog::CatalogCache;
 pub use config::BulkConfig;
 use metrics::BulkMetrics;
 use relay::RelayState;
@@ -81,10 +85,17 @@ pub trait ClusterView: Send + Sync {
     /// Returns whether the node lacks the space for more logged pages (Q3).
     fn is_log_full(&self) -> bool;
 
-    /// Returns the retained builds of the databases that the node leads.
-    fn list_led_builds(&self) -> Vec<(BuildId, Arc<Manifest>)>;
+    /// Returns the history and the applied index of the node's replica, if that is out of quarantine.
+    /// [`Self::list_retained_builds`] has the same result for as long as they stay the same.
+    fn get_state_version(&self, database: DatabaseId) -> Option<(HistoryId, u64)>;
 
-    /// Returns the manifest that [`Self::list_led_builds`] would list for `build`.
+    /// Returns the retained and the prepared builds of the node's replica of `database`.
+    fn list_retained_builds(&self, database: DatabaseId) -> Vec<(BuildId, Arc<Manifest>)>;
+
+    /// Returns the databases that the node leads.
+    fn list_led_databases(&self) -> Vec<DatabaseId>;
+
+    /// Returns the manifest of a retained or prepared build, if the node leads its database.
     fn get_led_manifest(&self, build: BuildId) -> Option<Arc<Manifest>>;
 
     /// Returns a value that changes with a member's restart or zone, and with the node's leaderships.
@@ -113,6 +124,7 @@ struct BulkNode {
     buffers: BufferPool,
     relay: RelayState,
     surplus: SurplusCopies,
+    catalogs: CatalogCache,
     metrics: BulkMetrics,
     /// [`ClusterView::get_topology_version`] at the start of the last complete round of repair.
     audited_topology: Mutex<Option<u64>>,
@@ -202,6 +214,7 @@ impl BulkStore {
                 buffers: BufferPool::default(),
                 relay: RelayState::new(config.max_extents_in_flight),
                 surplus: SurplusCopies::default(),
+                catalogs: CatalogCache::default(),
                 audited_topology: Mutex::default(),
                 single_zone_builds: Mutex::default(),
                 has_extent_space: AtomicBool::new(true),
@@ -303,7 +316,10 @@ impl BulkStore {
     pub fn is_audit_current(&self) -> bool {
         let (cluster, audited_topology) = (&self.node.cluster, *self.node.audited_topology.lock());
         audited_topology == Some(cluster.get_topology_version())
-            || cluster.list_led_builds().is_empty()
+            || (cluster.list_led_databases().into_iter()).all(|database| {
+                (catalog::get_catalog(&self.node, database, Duration::ZERO))
+                    .is_none_or(|catalog| catalog.builds.is_empty())
+            })
     }
 
     /// Adds the metrics of the bulk store to `registry`.

@@ -5,37 +5,25 @@
 //! full set of copies (see [`super::surplus`]). A replica that has missed an override gives evidence
 //! of a lost history, so only that of a majority's history counts (R13).
 
-use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Instant;
 
 use pagestage_client::bulk::RESPONSE_TIMEOUT;
-use pagestage_proto::bulk::{BulkRequest, BulkResponse, Disposition};
-use pagestage_proto::{BuildId, ClusterMap, HistoryId, Manifest, StoreMember, StoreNodeId};
+use pagestage_proto::bulk::{BulkRequest, BulkResponse, Disposition, DispositionReport};
+use pagestage_proto::{
+    BuildId, ClusterMap, DatabaseId, HistoryId, Manifest, StoreMember, StoreNodeId,
+};
 use pagestage_scheduler::Work;
 
+use super::catalog::answer_query;
+use super::pending_builds::{Outcome, PendingBuilds};
 use super::surplus::{remove_moved_copies, remove_released_copies};
 use super::{BulkNode, Stopped};
 use crate::database::BuildExtents;
 
 /// Deletion is deferred while the space for new extents exceeds this multiple of its backlog.
 const MIN_AVAILABLE_BYTES_PER_BACKLOG_BYTE: u64 = 4;
-
-/// What one replica says about a build.
-type Answer = (HistoryId, Disposition);
-
-pub(super) fn get_local_disposition(node: &BulkNode, build: BuildId) -> Option<Answer> {
-    let (history, extents) = node.cluster.get_build_extents(build)?;
-    let disposition = match extents {
-        BuildExtents::Undecided => Disposition::Undecided,
-        BuildExtents::Retained(manifest) => Disposition::Committed {
-            extent_count: Reverse(manifest.extents.len()),
-        },
-        BuildExtents::Reclaimable => Disposition::Reclaimable,
-    };
-    Some((history, disposition))
-}
 
 pub(super) fn get_local_manifest(
     node: &BulkNode,
@@ -51,47 +39,85 @@ pub(super) fn get_local_manifest(
 }
 
 pub(super) fn run_reclamation(node: &BulkNode) -> Result<(), Stopped> {
-    // The local and the listed extent count of each committed build at their last comparison.
-    let mut reconciled_counts = HashMap::new();
+    let mut databases = BTreeMap::<DatabaseId, PendingBuilds>::new();
     loop {
         let next_round = Instant::now() + node.config.maintenance_interval;
         let map = node.cluster.get_cluster_map();
-        let dispositions = fetch_dispositions(node, &map);
-        reconciled_counts.retain(|build, _| dispositions.contains_key(build));
-        for (build, answer) in dispositions {
-            // This also scans the build's files after a restart, before a read has to wait for it.
-            node.storage.retry_scans(build);
-            if node.cluster.is_dropped(build) {
-                node.storage.try_remove_build(build);
-                continue;
-            }
-            let Some((history, disposition)) = answer else {
-                continue;
-            };
-            let local_count = node.storage.count_extents(build);
-            match disposition {
-                Disposition::Reclaimable => node.storage.try_remove_build(build),
-                Disposition::Committed { extent_count }
-                    if reconciled_counts.get(&build) != Some(&(local_count, extent_count.0))
-                        || node.is_draining(&map) =>
-                {
-                    if let Some(manifest) = fetch_manifest(node, &map, build, history) {
-                        remove_unneeded_extents(node, &map, build, &manifest)?;
-                        reconciled_counts.insert(build, (local_count, manifest.extents.len()));
-                    }
-                }
-                Disposition::Committed { .. } => node.storage.close_appenders(build),
-                Disposition::Undecided => {}
-            }
+        let mut changed_builds = node.storage.take_changed_builds();
+        if node.is_draining(&map) {
+            changed_builds.extend(node.storage.list_builds());
         }
+        for build in changed_builds {
+            (databases.entry(build.database).or_default()).invalidate_build(build.generation);
+        }
+        // The first answers can show that further builds have changed.
+        if reconcile_pending_builds(node, &map, &mut databases)? {
+            reconcile_pending_builds(node, &node.cluster.get_cluster_map(), &mut databases)?;
+        }
+        databases.retain(|_, builds| !builds.is_empty());
         remove_released_copies(node, &map)?;
         delete_obsolete_files(node, Instant::now() + node.config.maintenance_interval)?;
         node.sleep(next_round - Instant::now())?;
     }
 }
 
-fn list_replicas(map: &ClusterMap, build: BuildId) -> &[StoreNodeId] {
-    (map.placements.get(&build.database)).map_or(&[], Vec::as_slice)
+/// Returns whether the replicas' answers have made further builds pending.
+fn reconcile_pending_builds(
+    node: &BulkNode,
+    map: &ClusterMap,
+    databases: &mut BTreeMap<DatabaseId, PendingBuilds>,
+) -> Result<bool, Stopped> {
+    let mut reports = fetch_reports(node, map, databases);
+    let mut has_new_builds = false;
+    for (&database, builds) in databases {
+        let replica_count = list_replicas(map, database).len();
+        let outcomes =
+            builds.record_reports(reports.remove(&database).unwrap_or_default(), replica_count);
+        node.metrics.outcome_queries.inc_by(outcomes.len() as u64);
+        has_new_builds |= builds.count_pending_builds() > outcomes.len();
+        for outcome in outcomes {
+            reconcile_build(node, map, database, builds, &outcome)?;
+        }
+    }
+    Ok(has_new_builds)
+}
+
+fn reconcile_build(
+    node: &BulkNode,
+    map: &ClusterMap,
+    database: DatabaseId,
+    builds: &mut PendingBuilds,
+    outcome: &Outcome,
+) -> Result<(), Stopped> {
+    let generation = outcome.generation;
+    let build = BuildId {
+        database,
+        generation,
+    };
+    // This also scans the build's files after a restart, before a read has to wait for it.
+    node.storage.retry_scans(build);
+    if node.cluster.is_dropped(build)
+        || matches!(outcome.answer, Some((_, Disposition::Reclaimable)))
+    {
+        node.storage.try_remove_build(build);
+    } else if let Some((history, Disposition::Committed { .. })) = outcome.answer {
+        if !builds.is_reconciled(outcome)
+            && let Some(manifest) = fetch_manifest(node, map, build, history)
+        {
+            remove_unneeded_extents(node, map, build, &manifest)?;
+            builds.record_reconciliation(generation, history, manifest.extents.len());
+        }
+        node.storage.close_appenders(build);
+        builds.try_settle_build(outcome);
+    }
+    if !node.storage.has_build(build) {
+        builds.remove_build(generation);
+    }
+    Ok(())
+}
+
+fn list_replicas(map: &ClusterMap, database: DatabaseId) -> &[StoreNodeId] {
+    (map.placements.get(&database)).map_or(&[], Vec::as_slice)
 }
 
 fn is_remote_replica(
@@ -100,58 +126,57 @@ fn is_remote_replica(
     member: &StoreMember,
     build: BuildId,
 ) -> bool {
-    member.id != node.id && list_replicas(map, build).contains(&member.id)
+    member.id != node.id && list_replicas(map, build.database).contains(&member.id)
 }
 
-/// Returns the newest of `answers` in the history of a majority of `replica_count` replicas.
-fn select_answer(answers: &[Answer], replica_count: usize) -> Option<Answer> {
-    let has_majority = |(history, _): &Answer| {
-        2 * answers.iter().filter(|(other, _)| other == history).count() > replica_count
+/// Returns the reports of each database's reachable replicas. It sends one request to each member.
+fn fetch_reports(
+    node: &BulkNode,
+    map: &ClusterMap,
+    databases: &BTreeMap<DatabaseId, PendingBuilds>,
+) -> HashMap<DatabaseId, BTreeMap<StoreNodeId, DispositionReport>> {
+    let list_databases = |replica: StoreNodeId| {
+        (databases.iter())
+            .filter(move |(database, _)| list_replicas(map, **database).contains(&replica))
     };
-    answers.iter().copied().filter(has_majority).max()
-}
-
-/// Returns what the reachable replicas report for each local build.
-fn fetch_dispositions(node: &BulkNode, map: &ClusterMap) -> HashMap<BuildId, Option<Answer>> {
-    let builds = node.storage.list_builds();
-    let mut dispositions: HashMap<_, _> = (builds.iter())
-        .map(|build| {
-            let is_replica = list_replicas(map, *build).contains(&node.id);
-            let answer = get_local_disposition(node, *build).filter(|_| is_replica);
-            (*build, Vec::from_iter(answer))
-        })
-        .collect();
-    let list_builds_of = |member| {
-        let is_known = move |build: &BuildId| is_remote_replica(node, map, member, *build);
-        builds.iter().copied().filter(is_known)
+    let build_queries = |replica| {
+        Vec::from_iter(
+            list_databases(replica)
+                .map(|(database, builds)| builds.build_query(*database, replica)),
+        )
     };
-    let requests: Vec<_> = (map.members.iter())
-        .filter(|member| list_builds_of(member).next().is_some())
-        .map(|member| {
-            (
-                member,
-                BulkRequest::GetDispositions(list_builds_of(member).collect()),
-            )
-        })
-        .collect();
+    let mut reports = HashMap::<_, BTreeMap<_, _>>::new();
+    let mut record_answers = |replica, answers: Vec<Option<DispositionReport>>| {
+        for ((database, _), report) in list_databases(replica).zip(answers) {
+            (reports.entry(*database).or_default()).extend(report.map(|report| (replica, report)));
+        }
+    };
+    let local_queries = build_queries(node.id);
+    record_answers(
+        node.id,
+        local_queries
+            .iter()
+            .map(|query| answer_query(node, query))
+            .collect(),
+    );
+    let requests = Vec::from_iter(
+        (map.members.iter())
+            .filter(|member| member.id != node.id && list_databases(member.id).next().is_some())
+            .map(|member| {
+                (
+                    member,
+                    BulkRequest::GetDispositions(build_queries(member.id)),
+                )
+            }),
+    );
     let borrowed_requests = requests.iter().map(|(member, request)| (*member, request));
     let results = node.peers.call_all(borrowed_requests, RESPONSE_TIMEOUT);
     for ((member, _), result) in requests.iter().zip(results) {
-        let Ok(BulkResponse::Dispositions(answers)) = result else {
-            continue;
-        };
-        for (build, answer) in list_builds_of(member).zip(answers) {
-            dispositions.entry(build).or_default().extend(answer);
+        if let Ok(BulkResponse::Dispositions(answers)) = result {
+            record_answers(member.id, answers);
         }
     }
-    (dispositions.into_iter())
-        .map(|(build, answers)| {
-            (
-                build,
-                select_answer(&answers, list_replicas(map, build).len()),
-            )
-        })
-        .collect()
+    reports
 }
 
 fn fetch_manifest(

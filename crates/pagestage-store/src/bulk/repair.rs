@@ -1,16 +1,17 @@
 //! Restores and moves the copies of the extents of the databases that this node leads (R2, R4, R7,
 //! R11).
 //!
-//! A round costs one small request per member. The members are asked for a build's inventory only
-//! when its manifest or the health of a member has changed since the build was last found in order.
+//! An idle round costs one small request per member (R18). A build is audited only when its manifest
+//! or the health of a member has changed since it was last found in order, and a member lists its copies
+//! only if their digest is not the expected one.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use pagestage_client::bulk::{BulkError, Inventory, RESPONSE_TIMEOUT};
+use pagestage_client::bulk::{BulkError, RESPONSE_TIMEOUT};
 use pagestage_proto::admin::SingleZoneBuild;
 use pagestage_proto::bulk::{BulkRequest, BulkResponse, EXTENT_COPY_COUNT};
 use pagestage_proto::{
@@ -20,6 +21,8 @@ use pagestage_transport::TransportError;
 use parking_lot::Mutex;
 
 use super::balance::Balancer;
+use super::catalog::{BuildCatalog, get_catalog, remove_unused_catalogs};
+use super::inventory::InventoryBatch;
 use super::repair_plan::{NodeHealth, RepairPlan, StoreHealth};
 use super::{BulkNode, Stopped};
 use crate::database::{BuildExtents, ExtentRelocation};
@@ -40,11 +43,24 @@ const MAX_RELOCATIONS_PER_ENTRY: usize = 1024;
 /// Bounds the size of a status response.
 const MAX_REPORTED_BUILDS: usize = 10_000;
 
-/// The inputs and the result of the last audit of a build.
-struct Audit {
-    manifest: Arc<Manifest>,
+/// Builds whose inventory digests one request fetches.
+const BUILDS_PER_BATCH: usize = 512;
+
+/// The inputs and the result of the last audit of a database.
+struct DatabaseAudit {
+    catalog: Arc<BuildCatalog>,
     health: Arc<StoreHealth>,
     zones: Arc<ZoneMap>,
+    audits: HashMap<BuildId, Audit>,
+    under_replicated_count: usize,
+    single_zone_builds: Vec<SingleZoneBuild>,
+    has_moves: bool,
+    needs_repeat: bool,
+}
+
+/// The manifest and the result of the last audit of a build.
+struct Audit {
+    manifest: Arc<Manifest>,
     under_replicated_count: usize,
     single_zone_builds: Vec<SingleZoneBuild>,
     needs_repeat: bool,
@@ -60,9 +76,8 @@ struct Round<'a> {
 }
 
 pub(super) fn run_repair(node: &BulkNode) -> Result<(), Stopped> {
-    let mut audits = HashMap::<BuildId, Audit>::new();
+    let mut audits = HashMap::<DatabaseId, DatabaseAudit>::new();
     let mut unreachable_since = HashMap::new();
-    let mut moving_databases = HashSet::new();
     loop {
         node.sleep(node.config.maintenance_interval)?;
         let topology_version = node.cluster.get_topology_version();
@@ -70,39 +85,23 @@ pub(super) fn run_repair(node: &BulkNode) -> Result<(), Stopped> {
             // They may lead to a machine that another has replaced.
             node.peers.close_all_idle_connections();
         }
-        let builds = node.cluster.list_led_builds();
+        remove_unused_catalogs(node);
+        let mut catalogs =
+            Vec::from_iter((node.cluster.list_led_databases().into_iter()).filter_map(
+                |database| Some((database, get_catalog(node, database, Duration::ZERO)?)),
+            ));
+        catalogs.retain(|(_, catalog)| !catalog.builds.is_empty());
         let mut previous_audits = std::mem::take(&mut audits);
-        let mut balancers = HashMap::<DatabaseId, Balancer>::new();
-        if builds.is_empty() {
+        if catalogs.is_empty() {
             unreachable_since.clear();
         } else {
             let round = Round::probe_members(node, &mut unreachable_since);
             (node.has_extent_space).store(round.has_extent_space(), Ordering::Relaxed);
-            for (build, manifest) in &builds {
-                // A long round outlasts some builds and leaderships.
-                if node.cluster.get_led_manifest(*build).is_none() {
-                    continue;
-                }
-                let database = build.database;
-                let create_balancer = || {
-                    let extents = (builds
-                        .iter()
-                        .filter(|(other, _)| other.database == database))
-                    .flat_map(|(_, manifest)| &manifest.extents);
-                    Balancer::new(extents, &round.health, moving_databases.contains(&database))
-                };
-                let audit = (previous_audits.remove(build))
-                    .filter(|audit| !audit.needs_repeat && audit.health == round.health)
-                    .filter(|audit| audit.zones == round.zones && audit.manifest == *manifest)
-                    .or_else(|| {
-                        let balancer = balancers.entry(database).or_insert_with(create_balancer);
-                        round.audit_build(*build, balancer)
-                    });
-                audits.extend(audit.map(|audit| (*build, audit)));
+            for (database, catalog) in catalogs {
+                let previous = previous_audits.remove(&database);
+                audits.insert(database, round.audit_database(catalog, previous));
             }
         }
-        balancers.retain(|_, balancer| balancer.has_moves());
-        moving_databases = balancers.into_keys().collect();
         let single_zone_builds = audits.values().flat_map(|audit| &audit.single_zone_builds);
         *node.single_zone_builds.lock() = single_zone_builds
             .take(MAX_REPORTED_BUILDS)
@@ -169,12 +168,71 @@ impl<'a> Round<'a> {
             >= EXTENT_COPY_COUNT.min(self.members.len())
     }
 
+    /// Audits the builds for which `previous` is outdated or unfinished.
+    fn audit_database(
+        &self,
+        catalog: Arc<BuildCatalog>,
+        previous: Option<DatabaseAudit>,
+    ) -> DatabaseAudit {
+        let had_moves = previous.as_ref().is_some_and(|audit| audit.has_moves);
+        let mut previous_audits = match previous
+            .filter(|audit| audit.health == self.health && audit.zones == self.zones)
+        {
+            Some(audit) if !audit.needs_repeat && Arc::ptr_eq(&audit.catalog, &catalog) => {
+                return audit;
+            }
+            Some(audit) => audit.audits,
+            None => HashMap::new(),
+        };
+        let (mut audits, mut outdated_builds) = (HashMap::new(), Vec::new());
+        for (build, manifest) in &catalog.builds {
+            match previous_audits.remove(build) {
+                Some(audit) if !audit.needs_repeat && audit.manifest == *manifest => {
+                    _ = audits.insert(*build, audit)
+                }
+                _ => outdated_builds.push(*build),
+            }
+        }
+        let extents = (catalog.builds.iter()).flat_map(|(_, manifest)| &manifest.extents);
+        let mut balancer = Balancer::new(extents, &self.health, had_moves);
+        let members =
+            Vec::from_iter((self.members.iter()).filter(|member| self.is_reachable(member.id)));
+        for builds in outdated_builds.chunks(BUILDS_PER_BATCH) {
+            let batch = InventoryBatch::fetch(self.node, &members, builds);
+            for build in builds {
+                let audit = self.audit_build(*build, &batch, &mut balancer);
+                audits.extend(audit.map(|audit| (*build, audit)));
+            }
+        }
+        let single_zone_builds = audits.values().flat_map(|audit| &audit.single_zone_builds);
+        DatabaseAudit {
+            health: self.health.clone(),
+            zones: self.zones.clone(),
+            under_replicated_count: audits
+                .values()
+                .map(|audit| audit.under_replicated_count)
+                .sum(),
+            single_zone_builds: single_zone_builds
+                .take(MAX_REPORTED_BUILDS)
+                .cloned()
+                .collect(),
+            has_moves: balancer.has_moves(),
+            needs_repeat: audits.len() < catalog.builds.len()
+                || audits.values().any(|audit| audit.needs_repeat),
+            catalog,
+            audits,
+        }
+    }
+
     /// Compares the manifest with what the members have, and repairs the difference. Returns `None`
-    /// if the build has been reclaimed, or has another leader.
-    fn audit_build(&self, build: BuildId, balancer: &mut Balancer) -> Option<Audit> {
-        let reachable_members = (self.members.iter()).filter(|member| self.is_reachable(member.id));
-        let inventory =
-            Inventory::fetch_from(&self.node.peers, &Vec::from_iter(reachable_members), build);
+    /// if the build has been reclaimed, or has another leader, because a long round outlasts both.
+    fn audit_build(
+        &self,
+        build: BuildId,
+        batch: &InventoryBatch<'_>,
+        balancer: &mut Balancer,
+    ) -> Option<Audit> {
+        let inventory = batch.fetch_inventory(build, &*self.node.cluster.get_led_manifest(build)?);
         // An earlier manifest can list extents that a rewrite has superseded, and the holders deleted.
         let manifest = self.node.cluster.get_led_manifest(build)?;
 
@@ -238,12 +296,10 @@ impl<'a> Round<'a> {
                 || has_releases
                 || has_deferred_moves
                 || health != *self.health,
-            zones: self.zones.clone(),
             single_zone_builds: single_zone_counts
                 .into_iter()
                 .map(to_single_zone_build)
                 .collect(),
-            health: self.health.clone(),
             under_replicated_count,
             manifest,
         })

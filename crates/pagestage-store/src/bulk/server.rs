@@ -17,7 +17,9 @@ use pagestage_scheduler::{Credit, Work, lower_thread_priority, yield_cpu_if_due}
 use pagestage_transport::{Connection, Identity, TransportError};
 
 use super::BulkNode;
-use super::reclaim::{get_local_disposition, get_local_manifest};
+use super::catalog::answer_query;
+use super::inventory::{compute_local_digests, list_intact_copies};
+use super::reclaim::get_local_manifest;
 use super::relay::try_fetch_extent;
 use super::repair_copy::{FETCH_TIMEOUT, assemble_copy};
 use crate::authorization::{AnyRequest, authorize_request};
@@ -150,11 +152,10 @@ impl Session<'_> {
                 is_full: node.storage.is_full(),
             }),
             BulkRequest::ListExtents(build) => {
-                let withdrawn_extents = node.surplus.list_withdrawn_extents();
-                let mut extents = node.storage.list_extents(build);
-                extents.retain(|extent| !withdrawn_extents.contains(&extent.header().id));
-                let intact_extents = extents.iter().filter(|extent| !extent.is_damaged());
-                BulkResponse::Extents(intact_extents.map(|extent| *extent.header()).collect())
+                BulkResponse::Extents(list_intact_copies(node, build))
+            }
+            BulkRequest::GetInventoryDigests(builds) => {
+                BulkResponse::InventoryDigests(compute_local_digests(node, &builds))
             }
             BulkRequest::GetExtent(id) => return self.send_extent(id).map(|()| None),
             BulkRequest::CopyExtent(descriptor) => {
@@ -171,10 +172,12 @@ impl Session<'_> {
                 discard_extents(node, build, sequences)?;
                 BulkResponse::Done
             }
-            BulkRequest::GetDispositions(builds) => {
-                let get_disposition = |build| get_local_disposition(node, build);
-                BulkResponse::Dispositions(builds.into_iter().map(get_disposition).collect())
-            }
+            BulkRequest::GetDispositions(queries) => BulkResponse::Dispositions(
+                queries
+                    .iter()
+                    .map(|query| answer_query(node, query))
+                    .collect(),
+            ),
             BulkRequest::GetManifest(build, history) => BulkResponse::Manifest(
                 get_local_manifest(node, build, history).ok_or(StoreError::BuildNotFound(build))?,
             ),

@@ -52,13 +52,23 @@ impl ClusterView for Groups {
                 .is_some_and(|record| record.used_numbers.includes_generation(build.generation))
     }
 
-    fn list_led_builds(&self) -> Vec<(BuildId, Arc<Manifest>)> {
-        let led_replicas = self
-            .list_databases()
-            .into_iter()
-            .filter(|replica| replica.group.check_leadership().is_ok());
-        led_replicas
-            .flat_map(|replica| replica.database.list_retained_builds())
+    fn get_state_version(&self, database: DatabaseId) -> Option<(HistoryId, u64)> {
+        let replica = self.get_database(database)?;
+        Some((
+            replica.get_served_history()?,
+            replica.database.get_applied_index(),
+        ))
+    }
+
+    fn list_retained_builds(&self, database: DatabaseId) -> Vec<(BuildId, Arc<Manifest>)> {
+        (self.get_database(database))
+            .map_or_else(Vec::new, |replica| replica.database.list_retained_builds())
+    }
+
+    fn list_led_databases(&self) -> Vec<DatabaseId> {
+        (self.list_databases().into_iter())
+            .filter(|replica| replica.group.check_leadership().is_ok())
+            .map(|replica| replica.id)
             .collect()
     }
 

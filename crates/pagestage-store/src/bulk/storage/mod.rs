@@ -7,7 +7,7 @@ mod file;
 mod read;
 mod recovery;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -97,6 +97,8 @@ pub(super) struct ExtentStorage {
     /// The size of the extents that are being appended.
     appending_bytes: AtomicU64,
     builds: RwLock<HashMap<BuildId, Arc<StoredBuild>>>,
+    /// The result of the next [`Self::take_changed_builds`].
+    changed_builds: Mutex<HashSet<BuildId>>,
     open_files: quick_cache::sync::Cache<FileId, Arc<File>>,
     /// The files of removed builds, with their remaining sizes.
     obsolete_files: Mutex<Vec<(PathBuf, u64)>>,
@@ -116,6 +118,7 @@ impl ExtentStorage {
         let next_file_number = (files.clone().map(|file| file.id.number + 1).max()).unwrap_or(0);
         let total_bytes: u64 = files.map(|file| file.size_bytes).sum();
         metrics.stored_bytes.set(total_bytes as i64);
+        let changed_builds = Mutex::new(listings.keys().copied().collect());
         let builds = (listings.into_iter()).map(|(id, listing)| (id, StoredBuild::new(listing)));
         Ok(Self {
             directory: directory.to_owned(),
@@ -124,6 +127,7 @@ impl ExtentStorage {
             quota_bytes: config.quota.map_or(u64::MAX, |quota| quota.0),
             appending_bytes: AtomicU64::new(0),
             builds: RwLock::new(builds.collect()),
+            changed_builds,
             open_files: quick_cache::sync::Cache::new(config.max_open_files),
             obsolete_files: Mutex::default(),
             first_file_number: next_file_number,
@@ -159,6 +163,16 @@ impl ExtentStorage {
         self.builds.read().keys().copied().collect()
     }
 
+    pub fn has_build(&self, build: BuildId) -> bool {
+        self.builds.read().contains_key(&build)
+    }
+
+    /// Returns the builds that may have gained a copy or a file since the last call. The first call
+    /// returns all builds.
+    pub fn take_changed_builds(&self) -> HashSet<BuildId> {
+        std::mem::take(&mut self.changed_builds.lock())
+    }
+
     pub fn count_extents(&self, build: BuildId) -> usize {
         (self.find_build(build)).map_or(0, |build| build.extents.read().len())
     }
@@ -187,7 +201,12 @@ impl ExtentStorage {
         let extent_bytes = extent.len() as u64;
         let concurrent_bytes = (self.appending_bytes).fetch_add(extent_bytes, Ordering::SeqCst);
         let result = if self.get_stored_bytes() + concurrent_bytes < self.quota_bytes {
-            (self.pending_writes).track_write(|| self.write_extent(index, extent, scheduler))
+            let build = index.header.id.build;
+            let result =
+                (self.pending_writes).track_write(|| self.write_extent(index, extent, scheduler));
+            // A failed write can also have created the build.
+            self.changed_builds.lock().insert(build);
+            result
         } else {
             let detail = format!("the extents have reached bulk.quota={}", self.quota_bytes);
             Err(io::Error::new(io::ErrorKind::QuotaExceeded, detail))
@@ -297,7 +316,7 @@ impl ExtentStorage {
         Some(result.map(|step| step.unwrap_or_default().freed_bytes))
     }
 
-    /// Scans the files of a build again whose earlier scan failed.
+    /// Scans the files of a build again whose earlier scan failed. Such a build counts as changed.
     pub fn retry_scans(&self, id: BuildId) {
         let Some(build) = self.find_build(id) else {
             return;
@@ -305,6 +324,7 @@ impl ExtentStorage {
         if build.unscanned_files.lock().is_empty() {
             return;
         }
+        self.changed_builds.lock().insert(id);
         // An append must not come between the check for a duplicate and the insertion.
         let _no_appends = build.is_removed.write();
         let count_loaded = || {

@@ -1,6 +1,6 @@
 //! The test fixture.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -83,6 +83,7 @@ pub struct ScriptedLog {
     pub is_history_lost: bool,
     /// The nodes have no space for logged pages.
     pub is_full: bool,
+    pub repair_round_count: u64,
 }
 
 struct NodeView {
@@ -125,13 +126,26 @@ impl ClusterView for NodeView {
         }
     }
 
-    fn list_led_builds(&self) -> Vec<(BuildId, Arc<Manifest>)> {
+    fn get_state_version(&self, _: DatabaseId) -> Option<(HistoryId, u64)> {
+        // Tests change the builds directly, so each call reports a change.
+        Some((self.get_build_extents(BUILD)?.0, rand::random()))
+    }
+
+    fn list_retained_builds(&self, _: DatabaseId) -> Vec<(BuildId, Arc<Manifest>)> {
         let outdated_builds = self.log.lock().expiring_builds.clone();
-        match self.get_build_extents(BUILD) {
-            _ if self.has_replica && !outdated_builds.is_empty() => outdated_builds,
-            Some((_, BuildExtents::Retained(manifest))) => vec![(BUILD, manifest)],
-            _ => Vec::new(),
+        if self.has_replica && !outdated_builds.is_empty() {
+            return outdated_builds;
         }
+        let mut builds = HashSet::from([BUILD]);
+        builds.extend(self.log.lock().builds.keys());
+        (builds.into_iter())
+            .filter_map(|build| Some((build, self.get_led_manifest(build)?)))
+            .collect()
+    }
+
+    fn list_led_databases(&self) -> Vec<DatabaseId> {
+        self.log.lock().repair_round_count += u64::from(self.has_replica);
+        vec![BUILD.database]
     }
 
     fn get_led_manifest(&self, build: BuildId) -> Option<Arc<Manifest>> {

@@ -15,7 +15,7 @@ fn encode_extent(build: BuildId, seed: u64) -> Vec<u8> {
     encode_extent_with_id(ExtentId { build, sequence: 0 }, seed)
 }
 
-fn encode_extent_with_id(id: ExtentId, seed: u64) -> Vec<u8> {
+pub fn encode_extent_with_id(id: ExtentId, seed: u64) -> Vec<u8> {
     let mut encoder = ExtentEncoder::new(Codec::Zstd);
     let mut writer = encoder.begin_extent(id, Fork::MAIN, 1..2);
     let page = GeneratedPages(seed).generate_page(1);
