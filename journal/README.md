@@ -42,6 +42,8 @@ so `git grep -l WORD journal/bugs` finds the reports on a subject. [Known issues
 
 - [Dropping a database](database-drop.md)
 - [One blocking transport for clients and servers](blocking-transport.md)
+- [Idle connections without threads](connections.md)
+- [Idle work that does not grow with the data](idle-work.md)
 - [A replica's catalog and logged pages](database-catalog.md)
 - [Rewriting cold pages as extents](cold-pages.md)
 - [The fixed cost of a commit](commit-path.md)
