@@ -1,6 +1,6 @@
 # A synchronized slot inherited the `catalog_xmin` of another database's slot
 
-**Found by** a model that read the code. Slot synchronization runs on a standby that has `primary_conninfo`, `primary_slot_name` and `hot_standby_feedback`, although that standby sends no feedback.
+**Found by** a model that read the code. Slot synchronization runs on a standby that has `primary_conninfo`, `primary_slot_name` and `hot_standby_feedback`, although that standby sent no feedback at the time.
 
 **Symptom.** The synchronization read a slot's position. Before it created the local slot, the primary advanced its slot and pruned a catalog. After a promotion, the valid local slot
 omitted an inserted row. The primary's slot had already passed that row.

@@ -1,5 +1,7 @@
 """A standby's logical slot must return every change after its position, or not be valid."""
 
+import os
+import signal
 import time
 from concurrent.futures import wait
 
@@ -74,7 +76,6 @@ def test_synchronized_slot_inherits_old_xmin(testbed, primary, is_control):
     settings = {
         "primary_conninfo": f"host={primary.directory} user=postgres dbname=postgres",
         "primary_slot_name": "standby",
-        "hot_standby_feedback": "on",
     }
     standby = testbed.start_standby(primary, settings)
     standby.flush_and_replay(primary)
@@ -84,7 +85,12 @@ def test_synchronized_slot_inherits_old_xmin(testbed, primary, is_control):
     standby.flush_and_replay(primary)
 
     # Replay does not wait for a snapshot in another database.
-    pause = DebuggerPause(standby.open_connection("template1"), "SyncReplicationSlots", "GetStandbyFlushRecPtr")
+    connection = standby.open_connection("template1")
+    # The synchronization requires this setting. Only its backend reloads it, as if the feedback had yet to arrive.
+    standby.append_settings({"hot_standby_feedback": "on"})
+    os.kill(connection.info.backend_pid, signal.SIGHUP)
+    wait_until(lambda: connection.execute("SHOW hot_standby_feedback").fetchone() == ("on",), 60, "reload")
+    pause = DebuggerPause(connection, "SyncReplicationSlots", "GetStandbyFlushRecPtr")
     synchronization = pause.run_until_paused("SELECT pg_sync_replication_slots()")
     primary.run_sql(*INSERT_AND_UNPUBLISH)
     for _ in range(3):
