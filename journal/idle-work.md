@@ -16,7 +16,7 @@ A leader fetches digests of the members' copies in batches, and lists copies onl
 | 100,000 relations | 0.351, 0.415, 0.334 | 0.032, 0.034, 0.031 |
 
 The two halves were not measured separately. The time from a restart of all nodes to a healthy status was 31, 21 and 50 s before, and 11, 57 and 193 s after.
-It includes the first scan of 300,000 files on one shared disk, which fault runs saturated during the slowest run. Later alternating runs took 54 and 56 s before, and 12, 36 and 56 s after, so no gain is established.
+It includes the first scan of 300,000 files on one shared disk, which fault runs saturated during the slowest run. Later alternating runs took 54, 56 and 106 s before, and 12, 36 and 56 s after, so no gain is established.
 
 These options were rejected without being built:
 
