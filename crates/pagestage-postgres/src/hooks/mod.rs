@@ -1,6 +1,7 @@
 //! The entry points that combine the other layers.
 
 mod abort_watch;
+mod btree;
 pub mod build;
 mod build_admission;
 pub mod builder;
@@ -10,6 +11,7 @@ pub mod gist;
 pub mod lifecycle;
 pub mod monitoring;
 pub mod object_access;
+mod parallel_build;
 pub mod read_lease;
 pub mod service;
 pub mod shared_memory;

@@ -70,6 +70,9 @@ pub static IS_BUILDER: GucSetting<bool> = GucSetting::<bool>::new(false);
 pub static TABLESPACE: TextSetting = TextSetting::new(Some(c"pagestage"));
 pub static STAGING: GucSetting<bool> = GucSetting::<bool>::new(true);
 pub static PARALLEL_GIST_BUILD: GucSetting<bool> = GucSetting::<bool>::new(true);
+/// With fewer workers, the server's serial merge is a small part of its build
+/// (journal/parallel-btree-builds.md).
+pub static MIN_BTREE_BUILD_WORKERS: IntegerSetting = IntegerSetting::new(3);
 /// Equal to `publish.min_upload_size`, below which a staged build also goes through the log, but waits
 /// for the store twice (journal/small-builds.md).
 pub static MIN_STAGED_TABLE_BLOCKS: IntegerSetting = IntegerSetting::new(256);
@@ -123,6 +126,16 @@ pub fn define_settings() {
         c"Builds two-dimensional PostGIS indexes with the extension's parallel algorithm.",
         c"",
         &PARALLEL_GIST_BUILD,
+        GucContext::Userset,
+        GucFlags::empty(),
+    );
+    GucRegistry::define_int_guc(
+        c"pagestage.min_btree_build_workers",
+        c"Number of parallel workers from which the extension builds a B-tree by key ranges.",
+        c"With 0, the server builds every B-tree.",
+        &MIN_BTREE_BUILD_WORKERS,
+        0,
+        i32::MAX,
         GucContext::Userset,
         GucFlags::empty(),
     );

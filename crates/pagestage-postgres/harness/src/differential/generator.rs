@@ -58,8 +58,8 @@ pub struct Generator<'a, 'b> {
     standby_count: usize,
     /// The value of `pagestage.validation`.
     validation: &'static str,
-    /// The value of `pagestage.parallel_gist_build`.
-    has_parallel_gist_build: bool,
+    /// Whether the extension builds GiST indexes, and B-trees that have a worker.
+    has_parallel_builds: bool,
     /// The value of `hot_standby_feedback`.
     has_feedback: bool,
     /// Draws the steps of the backup, if there is one. The other steps are the same without it.
@@ -92,7 +92,7 @@ impl<'a, 'b> Generator<'a, 'b> {
             backup_rng: has_backup.then(|| StdRng::seed_from_u64(!seed)),
             recorded_time_count: 0,
             validation: ["scan", "log", "verify"][(seed % 3) as usize],
-            has_parallel_gist_build: !seed.is_multiple_of(4),
+            has_parallel_builds: !seed.is_multiple_of(4),
             has_feedback: seed % 5 < 2,
         }
     }
@@ -108,9 +108,14 @@ impl<'a, 'b> Generator<'a, 'b> {
         self.runner.run_step(Step::Configure(validation))?;
         let gist_build = format!(
             "pagestage.parallel_gist_build = {}",
-            self.has_parallel_gist_build
+            self.has_parallel_builds
         );
         self.runner.run_step(Step::Configure(gist_build))?;
+        let btree_build = format!(
+            "pagestage.min_btree_build_workers = {}",
+            u8::from(self.has_parallel_builds)
+        );
+        self.runner.run_step(Step::Configure(btree_build))?;
         if self.has_feedback {
             (self.runner).run_step(Step::Configure(FEEDBACK_SETTING.into()))?;
         }

@@ -5,6 +5,7 @@ mod archives;
 mod attaches;
 mod backups;
 mod barriers;
+mod btree_builds;
 mod builders;
 mod builds;
 mod catch_ups;

@@ -22,19 +22,9 @@ use crate::shared::{node, relation};
 const MIN_SAMPLED_BYTES: u64 = 1 << 30;
 const MIN_SAMPLED_FRACTION: u64 = 64;
 
-const DEFAULT_BTREE_FILL_FACTOR: u64 = 90;
 const GIST_SORT_SUPPORT_PROCEDURE: u16 = 11;
 const GIST_BUFFERING_ON: i32 = 1;
 const HNSW_NORM_PROCEDURE: u16 = 2;
-
-/// `BTOptions`, from `access/nbtree.h`.
-#[repr(C)]
-struct BTreeOptions {
-    varlena_header: i32,
-    fill_factor: i32,
-    cleanup_scale_factor: f64,
-    deduplicates: bool,
-}
 
 /// `GiSTOptions`, from `access/gist_private.h`.
 #[repr(C)]
@@ -172,14 +162,11 @@ unsafe fn identify_kind(index: Relation) -> IndexKind {
         };
         match CStr::from_ptr(pg_sys::get_func_name((*index).rd_amhandler)).to_bytes() {
             b"bthandler" => {
-                let options = (*index).rd_options.cast::<BTreeOptions>().as_ref();
+                let options =
+                    crate::hooks::btree::get_leaf_options(index, (*(*index).rd_index).indisunique);
                 IndexKind::BTree {
-                    fill_factor: options.map_or(DEFAULT_BTREE_FILL_FACTOR, |options| {
-                        options.fill_factor as u64
-                    }),
-                    deduplicates: options.is_none_or(|options| options.deduplicates)
-                        && !(*(*index).rd_index).indisunique
-                        && ffi::_bt_allequalimage(index, false),
+                    fill_factor: options.fill_factor as u64,
+                    deduplicates: options.deduplicates,
                 }
             }
             b"gisthandler" => {

@@ -1,19 +1,15 @@
 //! Temporary files and index pages of one participant.
 
-use std::collections::HashMap;
-use std::ffi::{CStr, CString, c_void};
-use std::io;
-
-use pagestage_rtree::{Entry, FileId, FileKind, Host, PageKind};
+use pagestage_rtree::{Entry, FileId, Host, PageKind};
 use pgrx::pg_sys::ForkNumber::MAIN_FORKNUM;
-use pgrx::pg_sys::{File, FileSet, Relation, WaitEventIO};
+use pgrx::pg_sys::{FileSet, Relation};
 use pgrx::prelude::*;
 
 use super::operator_class::OperatorClass;
 use super::page::{DOWNLINK_OFFSET, format_page};
-use super::progress::report_progress;
-use super::{plan, scheduling};
 use crate::ffi;
+use crate::hooks::parallel_build::files::TemporaryFiles;
+use crate::hooks::parallel_build::{extend_and_unlock, report_progress, scheduling};
 
 const ROOT_BLOCK: u32 = 0;
 
@@ -22,10 +18,7 @@ pub struct ServerHost {
     operator_class: OperatorClass,
     /// For allocations that end with a call.
     context: pg_sys::MemoryContext,
-    participant: u32,
-    /// Null in a build without workers, whose files are private.
-    file_set: *mut FileSet,
-    files: HashMap<FileId, File>,
+    pub files: TemporaryFiles,
     packed_row_count: u64,
 }
 
@@ -44,9 +37,8 @@ impl ServerHost {
             // SAFETY: the caller's guarantee.
             operator_class: unsafe { OperatorClass::new(index) },
             context,
-            participant,
-            file_set,
-            files: HashMap::new(),
+            // SAFETY: the caller's guarantee.
+            files: unsafe { TemporaryFiles::new(participant, file_set) },
             packed_row_count: 0,
         }
     }
@@ -57,85 +49,11 @@ impl ServerHost {
         assert_eq!(block, ROOT_BLOCK, "the index already contains data");
     }
 
-    /// Closes the files of other participants, so that their deletion frees the space.
-    pub fn close_foreign_files(&mut self) {
-        let participant = self.participant;
-        for (_, file) in self.files.extract_if(|id, _| id.participant != participant) {
-            // SAFETY: the file is open, and its handle is gone.
-            unsafe { pg_sys::FileClose(file) };
-        }
-    }
-
-    /// Closes all files, and deletes this participant's buckets, which no one may read any more.
-    /// After an error, the resource owner and the file set do this.
-    pub fn close_files(&mut self) {
-        for (id, file) in self.files.drain() {
-            // SAFETY: the file is open, and its handle is gone.
-            unsafe { pg_sys::FileClose(file) };
-            let is_own_bucket_file =
-                id.participant == self.participant && id.kind == FileKind::Buckets;
-            if is_own_bucket_file && !self.file_set.is_null() {
-                // SAFETY: the file set is attached.
-                unsafe { pg_sys::FileSetDelete(self.file_set, format_name(id).as_ptr(), true) };
-            }
-        }
-    }
-
-    fn open_file(&mut self, id: FileId) -> File {
-        // SAFETY: the file set is attached, and the name is a C string.
-        let file = *self.files.entry(id).or_insert_with(|| unsafe {
-            if self.file_set.is_null() {
-                pg_sys::PrepareTempTablespaces();
-                pg_sys::OpenTemporaryFile(false)
-            } else if id.participant == self.participant {
-                pg_sys::FileSetCreate(self.file_set, format_name(id).as_ptr())
-            } else {
-                pg_sys::FileSetOpen(self.file_set, format_name(id).as_ptr(), libc::O_RDONLY)
-            }
-        });
-        assert!(file > 0, "temporary file {id:?} does not exist");
-        file
-    }
-
-    /// Repeats `transfer`, which is `FileReadV` or `FileWriteV`, until it has moved all of `bytes`.
-    fn transfer_bytes(
-        &mut self,
-        operation: &str,
-        id: FileId,
-        position: u64,
-        bytes: *mut [u8],
-        transfer: impl Fn(File, &pg_sys::iovec, i64) -> isize,
-    ) {
-        let (file, mut done_count) = (self.open_file(id), 0);
-        while done_count < bytes.len() {
-            let vector = pg_sys::iovec {
-                iov_base: bytes.cast::<c_void>().wrapping_byte_add(done_count),
-                iov_len: bytes.len() - done_count,
-            };
-            let offset = position as usize * size_of::<Entry>() + done_count;
-            match transfer(file, &vector, offset as i64) {
-                count @ 1.. => done_count += count as usize,
-                0 => raise_file_error(operation, file, io::ErrorKind::UnexpectedEof.into()),
-                _ => raise_file_error(operation, file, io::Error::last_os_error()),
-            }
-        }
-    }
-
-    /// Extends the index by `block_count` zero pages that only the caller writes (G2), and returns
-    /// the first.
     fn reserve_blocks(&mut self, block_count: usize) -> u32 {
-        let lock_mode = pg_sys::ExclusiveLock as pg_sys::LOCKMODE;
-        // SAFETY: the index is open. The extension lock also excludes members of the lock group.
+        // SAFETY: the index is open.
         unsafe {
-            pg_sys::LockRelationForExtension(self.index, lock_mode);
-            let first_block = plan::count_blocks(self.index);
-            let count = (i32::try_from(block_count).ok())
-                .filter(|&count| first_block.checked_add_signed(count + 1).is_some())
-                .expect("the index has at most 2^32 - 2 blocks");
-            let storage = pg_sys::smgropen((*self.index).rd_locator, (*self.index).rd_backend);
-            pg_sys::smgrzeroextend(storage, MAIN_FORKNUM, first_block, count, true);
-            pg_sys::UnlockRelationForExtension(self.index, lock_mode);
-            first_block
+            pg_sys::LockRelationForExtension(self.index, pg_sys::ExclusiveLock as pg_sys::LOCKMODE);
+            extend_and_unlock(self.index, ROOT_BLOCK, block_count)
         }
     }
 
@@ -178,43 +96,15 @@ impl ServerHost {
 
 impl Host for ServerHost {
     fn write_entries(&mut self, id: FileId, position: u64, entries: &[Entry]) {
-        let bytes = std::ptr::from_ref(bytemuck::cast_slice::<_, u8>(entries)).cast_mut();
-        // SAFETY: the file is open, and the vector is a part of `entries`.
-        self.transfer_bytes(
-            "write to",
-            id,
-            position,
-            bytes,
-            |file, vector, offset| unsafe {
-                pg_sys::FileWriteV(
-                    file,
-                    vector,
-                    1,
-                    offset,
-                    WaitEventIO::WAIT_EVENT_BUFFILE_WRITE,
-                )
-            },
-        );
+        let offset = position * size_of::<Entry>() as u64;
+        self.files
+            .write_bytes(id, offset, bytemuck::cast_slice(entries));
     }
 
     fn read_entries(&mut self, id: FileId, position: u64, entries: &mut [Entry]) {
-        let bytes = bytemuck::cast_slice_mut::<_, u8>(entries);
-        // SAFETY: the file is open, and the vector is a part of `entries`, which accept any bytes.
-        self.transfer_bytes(
-            "read from",
-            id,
-            position,
-            bytes,
-            |file, vector, offset| unsafe {
-                pg_sys::FileReadV(
-                    file,
-                    vector,
-                    1,
-                    offset,
-                    WaitEventIO::WAIT_EVENT_BUFFILE_READ,
-                )
-            },
-        );
+        let offset = position * size_of::<Entry>() as u64;
+        self.files
+            .read_bytes(id, offset, bytemuck::cast_slice_mut(entries));
     }
 
     fn write_pages(&mut self, kind: PageKind, pages: &[&[Entry]], downlinks: &mut Vec<Entry>) {
@@ -231,24 +121,4 @@ impl Host for ServerHost {
         scheduling::yield_if_due(scheduling::ROWS_PER_PAGE_STEP);
         pgrx::check_for_interrupts!();
     }
-}
-
-fn format_name(id: FileId) -> CString {
-    CString::new(format!("{:?}.{}", id.kind, id.participant)).expect("the name has no zero byte")
-}
-
-fn raise_file_error(operation: &str, file: File, error: io::Error) -> ! {
-    let code = match error.kind() {
-        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
-            PgSqlErrorCode::ERRCODE_DISK_FULL
-        }
-        _ => PgSqlErrorCode::ERRCODE_IO_ERROR,
-    };
-    // SAFETY: an open file has a path.
-    let path = unsafe { CStr::from_ptr(pg_sys::FilePathName(file)) };
-    ereport!(
-        ERROR,
-        code,
-        format!("could not {operation} file {path:?}: {error}")
-    );
 }

@@ -5,7 +5,6 @@
 //! no value with a destructor: a memory context owns the state, and all other steps run in
 //! [`run_guarded`].
 
-mod guard;
 mod host;
 mod operator_class;
 mod page;
@@ -13,19 +12,35 @@ mod participant;
 mod plan;
 mod progress;
 mod scan;
-mod scheduling;
-mod shared;
 
+use std::ffi::CStr;
+
+use pagestage_rtree::{Chain, Limits, Partitioner, Splitter};
 use pgrx::pg_sys::{IndexBuildResult, IndexInfo, Relation};
 use pgrx::prelude::*;
 
-use self::guard::{create_owning_context, run_guarded};
 use self::participant::Participant;
 use self::plan::Sampler;
 pub use self::progress::install_hook;
 use self::progress::{Phase, report_phase};
-use self::shared::SharedBuild;
+use super::parallel_build::guard::{create_owning_context, run_guarded};
+use super::parallel_build::shared::{self, BuildMethod, WorkDivision};
+use super::parallel_build::{count_blocks, scheduling};
 use crate::shared::settings;
+
+#[derive(Clone, Copy)]
+struct Gist;
+
+impl BuildMethod for Gist {
+    const WORKER_FUNCTION: &CStr = c"pagestage_run_gist_worker";
+    type Plan = Limits;
+    type Splitter = Splitter;
+    type Chain = Chain;
+    type ParticipantOutput = Chain;
+    type TaskOutput = ();
+}
+
+type SharedBuild = shared::SharedBuild<Gist>;
 
 /// Returns the function that replaces the access method's `ambuild`, if this module builds `index`.
 ///
@@ -39,7 +54,7 @@ pub unsafe fn select_build_function(table: Relation, index: Relation) -> pg_sys:
             && operator_class::is_supported(index)
             && (*table).rd_tableam == pg_sys::GetHeapamTableAmRoutine()
             // A truncation builds its empty indexes with a dummy `IndexInfo`, and forbids workers.
-            && plan::count_blocks(table) > 0
+            && count_blocks(table) > 0
     });
     is_supported.then_some(build_index)
 }
@@ -61,7 +76,13 @@ unsafe extern "C-unwind" fn build_index(
             let (plan, partitioner) = (*sampler).finish();
             pg_sys::MemoryContextDelete(context);
             report_phase(Phase::TableScan);
-            let shared = SharedBuild::launch_workers(table, index, info, &plan, &partitioner);
+            let division = WorkDivision {
+                worker_count: plan.worker_count,
+                plan: plan.limits,
+                splitters: partitioner.get_splitters(),
+                bucket_count: partitioner.get_bucket_count(),
+            };
+            let shared = SharedBuild::launch_workers(table, index, info, division);
             let leader = Participant::new(table, index, plan.limits, partitioner, shared.as_ref());
             let (context, leader) = create_owning_context(leader);
             (context, &mut *leader, shared)
@@ -98,7 +119,8 @@ unsafe extern "C-unwind" fn pagestage_run_gist_worker(
             let (table, index) = shared.open_relations();
             let info = pg_sys::BuildIndexInfo(index);
             (*info).ii_Concurrent = shared.is_concurrent();
-            let (limits, partitioner) = shared.get_plan();
+            let (limits, splitters) = shared.get_plan();
+            let partitioner = Partitioner::from_splitters(splitters);
             let worker = Participant::new(table, index, limits, partitioner, Some(&shared));
             let (context, worker) = create_owning_context(worker);
             (shared, table, index, info, context, &mut *worker)

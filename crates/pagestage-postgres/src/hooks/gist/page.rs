@@ -3,6 +3,8 @@
 use pagestage_rtree::{Bounds, Entry, PageKind};
 use pgrx::pg_sys::{self, GISTPageOpaqueData, IndexTupleData, ItemIdData, PageHeaderData};
 
+use crate::hooks::parallel_build::encode_item;
+
 const PAGE_SIZE: usize = pg_sys::BLCKSZ as usize;
 const ITEMS_START: usize = size_of::<PageHeaderData>();
 const TUPLES_END: usize = PAGE_SIZE - size_of::<GISTPageOpaqueData>();
@@ -57,10 +59,4 @@ pub unsafe fn format_page(page: *mut u8, kind: PageKind, entries: &[Entry]) {
         header.pd_upper = tuples_start as u16;
         header.pd_lsn.xrecoff = BUILD_LSN;
     }
-}
-
-/// Returns the bit fields of an `ItemIdData`. The generated setters write one bit at a time.
-fn encode_item(offset: usize, size: usize) -> u32 {
-    const { assert!(cfg!(target_endian = "little")) };
-    offset as u32 | pg_sys::LP_NORMAL << 15 | (size as u32) << 17
 }

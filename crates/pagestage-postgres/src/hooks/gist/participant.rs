@@ -5,20 +5,23 @@ use pagestage_rtree::{Builder, Chain, Entry, Limits, PageKind, Partitioner, plan
 use pgrx::pg_sys::{IndexBuildResult, IndexInfo, Relation};
 use pgrx::prelude::*;
 
-use super::guard::{create_context, run_guarded};
+use super::SharedBuild;
 use super::host::ServerHost;
 use super::operator_class::OperatorClass;
 use super::page::PAGE_CAPACITY;
-use super::progress::{Phase, report_phase, report_progress};
-use super::scan::{ScanCounts, ScanRange, Scanner};
-use super::shared::{PACK_PHASE, Report, SCAN_PHASE, SharedBuild};
+use super::progress::{Phase, report_phase};
+use super::scan::Scanner;
+use crate::hooks::parallel_build::guard::{create_context, run_guarded};
+use crate::hooks::parallel_build::shared::{PACK_PHASE, Report, SCAN_PHASE};
+use crate::hooks::parallel_build::{ScanRange, create_result, report_progress};
 
 pub struct Participant {
     scanner: Scanner,
     limits: Limits,
     builder: Builder,
     host: ServerHost,
-    report: Report,
+    /// Its output is the downlinks.
+    report: Report<Chain>,
 }
 
 impl Participant {
@@ -98,7 +101,7 @@ impl Participant {
                     "the leaf pages differ from the scan (G1)"
                 );
                 self.host.set_packed_row_count(packed_count);
-                let downlinks = reports.iter().map(|report| report.downlinks).collect();
+                let downlinks = reports.iter().map(|report| report.output).collect();
                 self.builder.build_upper_levels(&mut self.host, downlinks);
             }
             shared.wait_for_workers();
@@ -125,7 +128,7 @@ impl Participant {
     }
 
     pub fn close_files(&mut self) {
-        self.host.close_files();
+        self.host.files.close_files();
         // SAFETY: this is the last step.
         unsafe { pg_sys::MemoryContextDelete(self.scanner.context) };
     }
@@ -170,8 +173,8 @@ impl Participant {
                 let row_count = shared.add_packed_rows(Chain::count_entries(&task.chains));
                 self.host.set_packed_row_count(row_count);
             }
-            self.host.close_foreign_files();
-            self.report.downlinks = self.builder.spill_downlinks(&mut self.host);
+            self.host.files.close_foreign_files();
+            self.report.output = self.builder.spill_downlinks(&mut self.host);
             shared.publish_report(self.report);
         });
         // SAFETY: the caller's guarantee.
@@ -186,13 +189,4 @@ fn fits_into_root(chains: &[Chain]) -> bool {
 fn report_leaf_phase(entry_count: u64) {
     report_phase(Phase::LeafPages);
     report_progress(pg_sys::PROGRESS_CREATEIDX_TUPLES_TOTAL, entry_count);
-}
-
-fn create_result(counts: impl IntoIterator<Item = ScanCounts>) -> IndexBuildResult {
-    (counts.into_iter()).fold(IndexBuildResult::default(), |result, counts| {
-        IndexBuildResult {
-            heap_tuples: result.heap_tuples + counts.live_row_count,
-            index_tuples: result.index_tuples + counts.entry_count as f64,
-        }
-    })
 }

@@ -3,14 +3,14 @@
 use pagestage_rtree::{Entry, Limits, Partitioner};
 use pgrx::pg_sys::{self, IndexInfo, Relation};
 
-use super::guard::{create_context, run_guarded};
 use super::operator_class::{self, OperatorClass};
 use super::page::PAGE_CAPACITY;
-use super::scan::{ScanRange, Scanner};
+use super::scan::Scanner;
+use crate::hooks::parallel_build::guard::{create_context, run_guarded};
+use crate::hooks::parallel_build::{ScanRange, choose_worker_count, count_blocks};
 
 /// The server's sorted build ignores `fillfactor`, and fills pages to about this percentage.
 const MIN_FILL_FACTOR: usize = 70;
-const MIN_PARTICIPANT_MEMORY_BYTES: usize = 8 << 20;
 /// More than `MaxHeapTuplesPerPage` entries take, with the overhead that [`Limits`] deducts.
 const MAX_MEMORY_BYTES_PER_BLOCK: usize = pg_sys::BLCKSZ as usize;
 /// All rows of a block may be neighbors, so each bucket needs several blocks.
@@ -22,32 +22,6 @@ const MAX_SAMPLE_LENGTH_PER_BUCKET: usize = 128;
 pub struct Plan {
     pub worker_count: usize,
     pub limits: Limits,
-}
-
-/// # Safety
-///
-/// `relation` must be open.
-pub unsafe fn count_blocks(relation: Relation) -> u32 {
-    // SAFETY: the caller's guarantee.
-    unsafe { pg_sys::RelationGetNumberOfBlocksInFork(relation, pg_sys::ForkNumber::MAIN_FORKNUM) }
-}
-
-/// The planner decides whether workers are safe and worthwhile, and applies the table's option
-/// `parallel_workers`. Its own count assumes a sort, and grows with the logarithm of the size.
-unsafe fn choose_worker_count(table: Relation, index: Relation, memory_bytes: usize) -> usize {
-    // SAFETY: both relations are open, and a heap has the standard options.
-    unsafe {
-        let planned_count =
-            pg_sys::plan_create_index_workers((*table).rd_id, (*index).rd_id) as usize;
-        let options = (*table).rd_options.cast::<pg_sys::StdRdOptions>().as_ref();
-        if planned_count == 0 || options.is_some_and(|options| options.parallel_workers >= 0) {
-            return planned_count;
-        }
-        (count_blocks(table) as usize / pg_sys::min_parallel_table_scan_size.max(1) as usize)
-            .min(memory_bytes / MIN_PARTICIPANT_MEMORY_BYTES - 1)
-            .min(pg_sys::max_parallel_maintenance_workers as usize)
-            .max(planned_count)
-    }
 }
 
 /// Keeps every `stride`-th entry of some blocks, and doubles `stride` when it is full.

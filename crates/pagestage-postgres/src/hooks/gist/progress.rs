@@ -4,6 +4,8 @@ use std::ffi::{CStr, c_char};
 
 use pgrx::pg_sys;
 
+use crate::hooks::parallel_build::report_progress;
+
 /// The subphases in `pg_stat_progress_create_index`. The server sets 1, which has no name, before
 /// any build.
 #[derive(Clone, Copy)]
@@ -35,12 +37,6 @@ extern "C-unwind" fn get_phase_name(phase: i64) -> *mut c_char {
     let index = usize::try_from(phase.wrapping_sub(Phase::Sampling as i64));
     let name = index.ok().and_then(|index| PHASE_NAMES.get(index));
     name.map_or(std::ptr::null_mut(), |name| name.as_ptr().cast_mut())
-}
-
-/// Has no visible effect in a worker.
-pub fn report_progress(parameter: u32, value: u64) {
-    // SAFETY: `parameter` is one of the server's constants.
-    unsafe { pg_sys::pgstat_progress_update_param(parameter as i32, value as i64) };
 }
 
 pub fn report_phase(phase: Phase) {

@@ -4,21 +4,14 @@ use std::ffi::c_void;
 
 use bytemuck::Zeroable;
 use pagestage_rtree::Entry;
-use pgrx::pg_sys::{self, Datum, IndexInfo, ItemPointer, Relation, TableScanDesc};
+use pgrx::pg_sys::{self, Datum, IndexInfo, ItemPointer, Relation};
 
-use super::guard::run_guarded;
 use super::operator_class::OperatorClass;
-use super::scheduling;
+use crate::hooks::parallel_build::guard::run_guarded;
+use crate::hooks::parallel_build::{ScanCounts, ScanRange, scan_range, scheduling};
 
 /// The keys of a batch fit into the first block of a memory context.
 const BATCH_LENGTH: usize = 32;
-
-pub enum ScanRange {
-    Block(u32),
-    Table,
-    /// This participant's part of a parallel scan.
-    Shared(TableScanDesc),
-}
 
 #[derive(Clone, Copy)]
 pub struct Scanner {
@@ -27,12 +20,6 @@ pub struct Scanner {
     pub operator_class: OperatorClass,
     /// For allocations that end with a row.
     pub context: pg_sys::MemoryContext,
-}
-
-#[derive(Clone, Copy, Default)]
-pub struct ScanCounts {
-    pub live_row_count: f64,
-    pub entry_count: u64,
 }
 
 struct ScanState<F> {
@@ -68,11 +55,6 @@ impl Scanner {
         range: ScanRange,
         add_entries: F,
     ) -> ScanCounts {
-        let (is_whole_table, first_block, block_count, scan) = match range {
-            ScanRange::Block(block) => (false, block, 1, std::ptr::null_mut()),
-            ScanRange::Table => (true, 0, pg_sys::InvalidBlockNumber, std::ptr::null_mut()),
-            ScanRange::Shared(scan) => (true, 0, pg_sys::InvalidBlockNumber, scan),
-        };
         let mut state = ScanState {
             scanner: self,
             entry_count: 0,
@@ -80,22 +62,16 @@ impl Scanner {
             batch_length: 0,
             add_entries,
         };
-        let (allows_sync, is_any_visible, reports_progress) =
-            (is_whole_table, false, is_whole_table);
-        // SAFETY: the heap has this function, which ends `scan`, and `state` outlives the call.
+        let argument = (&raw mut state).cast();
+        // SAFETY: the caller's guarantee, and `state` outlives the call.
         let live_row_count = unsafe {
-            ((*(*self.table).rd_tableam).index_build_range_scan).unwrap_unchecked()(
+            scan_range(
                 self.table,
                 self.index,
                 info,
-                allows_sync,
-                is_any_visible,
-                reports_progress,
-                first_block,
-                block_count,
+                range,
                 Some(add_row::<F>),
-                (&raw mut state).cast(),
-                scan,
+                argument,
             )
         };
         state.flush_batch();

@@ -24,7 +24,7 @@ pub unsafe fn create_context(parent: pg_sys::MemoryContext) -> pg_sys::MemoryCon
     unsafe {
         pg_sys::AllocSetContextCreateInternal(
             parent,
-            c"pagestage GiST build".as_ptr(),
+            c"pagestage index build".as_ptr(),
             pg_sys::ALLOCSET_DEFAULT_MINSIZE as usize,
             pg_sys::ALLOCSET_DEFAULT_INITSIZE as usize,
             pg_sys::ALLOCSET_DEFAULT_MAXSIZE as usize,

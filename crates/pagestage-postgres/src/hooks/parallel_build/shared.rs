@@ -6,12 +6,29 @@
 use std::ffi::{CStr, c_char, c_int};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-use pagestage_rtree::{Chain, Limits, Partitioner, Splitter};
 use pgrx::pg_sys::{self, IndexInfo, LOCKMODE, ParallelContext, Relation, shm_toc};
 
-use super::plan::Plan;
-use super::scan::ScanCounts;
+use super::ScanCounts;
 use crate::ffi;
+
+/// What the participants of one access method's build exchange. Zeros are a value of each type.
+pub trait BuildMethod: Copy {
+    const WORKER_FUNCTION: &CStr;
+    type Plan: Copy;
+    type Splitter: Copy;
+    /// One participant's part of a bucket.
+    type Chain: Copy;
+    type ParticipantOutput: Copy;
+    type TaskOutput: Copy;
+}
+
+pub struct WorkDivision<'a, M: BuildMethod> {
+    pub worker_count: usize,
+    pub plan: M::Plan,
+    pub splitters: &'a [M::Splitter],
+    /// No build has more tasks than buckets.
+    pub bucket_count: usize,
+}
 
 /// The phases of the barrier. A worker that starts late joins the current one.
 pub const SCAN_PHASE: c_int = 0;
@@ -29,22 +46,24 @@ enum Key {
     Splitters,
     Chains,
     Reports,
+    TaskOutputs,
     Scan,
     QueryText,
 }
 
 #[derive(Clone, Copy)]
-struct Parameters {
+struct Parameters<M: BuildMethod> {
     table_oid: pg_sys::Oid,
     index_oid: pg_sys::Oid,
     is_concurrent: bool,
-    limits: Limits,
+    plan: M::Plan,
+    splitter_count: usize,
     participant_count: usize,
     bucket_count: usize,
 }
 
-struct Header {
-    parameters: Parameters,
+struct Header<M: BuildMethod> {
+    parameters: Parameters<M>,
     barrier: ffi::Barrier,
     file_set: pg_sys::SharedFileSet,
     claimed_task_count: AtomicUsize,
@@ -53,24 +72,24 @@ struct Header {
 
 /// All zeros for a worker that has not started.
 #[derive(Clone, Copy, Default)]
-pub struct Report {
+pub struct Report<T> {
     pub counts: ScanCounts,
     pub has_broken_hot_chain: bool,
-    pub downlinks: Chain,
+    pub output: T,
 }
 
-struct ReportSlot {
-    report: Report,
+struct ReportSlot<M: BuildMethod> {
+    report: Report<M::ParticipantOutput>,
     /// A worker writes these as it exits.
     buffer_usage: pg_sys::BufferUsage,
     wal_usage: pg_sys::WalUsage,
 }
 
 /// One participant's handle. It has no destructor.
-pub struct SharedBuild {
+pub struct SharedBuild<M: BuildMethod> {
     toc: *mut shm_toc,
-    header: *mut Header,
-    parameters: Parameters,
+    header: *mut Header<M>,
+    parameters: Parameters<M>,
     /// The leader is 0.
     participant: usize,
     /// Both are null in a worker.
@@ -78,8 +97,8 @@ pub struct SharedBuild {
     snapshot: pg_sys::Snapshot,
 }
 
-impl SharedBuild {
-    /// Returns `None` if `plan` has no workers, or no segment is available. Otherwise the leader has
+impl<M: BuildMethod> SharedBuild<M> {
+    /// Returns `None` if `division` has no workers, or no segment is available. Otherwise the leader has
     /// joined the scan phase.
     ///
     /// # Safety
@@ -89,10 +108,9 @@ impl SharedBuild {
         table: Relation,
         index: Relation,
         info: *mut IndexInfo,
-        plan: &Plan,
-        partitioner: &Partitioner,
+        division: WorkDivision<M>,
     ) -> Option<Self> {
-        if plan.worker_count == 0 {
+        if division.worker_count == 0 {
             return None;
         }
         // SAFETY: follows `_bt_begin_parallel`. Each chunk has the size of what is written to it.
@@ -101,9 +119,10 @@ impl SharedBuild {
                 table_oid: (*table).rd_id,
                 index_oid: (*index).rd_id,
                 is_concurrent: (*info).ii_Concurrent,
-                limits: plan.limits,
-                participant_count: plan.worker_count + 1,
-                bucket_count: partitioner.get_bucket_count(),
+                plan: division.plan,
+                splitter_count: division.splitters.len(),
+                participant_count: division.worker_count + 1,
+                bucket_count: division.bucket_count,
             };
             let snapshot = match parameters.is_concurrent {
                 true => pg_sys::RegisterSnapshot(pg_sys::GetTransactionSnapshot()),
@@ -112,24 +131,28 @@ impl SharedBuild {
             pg_sys::EnterParallelMode();
             let parallel_context = pg_sys::CreateParallelContext(
                 c"pagestage".as_ptr(),
-                c"pagestage_run_gist_worker".as_ptr(),
-                plan.worker_count as c_int,
+                M::WORKER_FUNCTION.as_ptr(),
+                division.worker_count as c_int,
             );
             let query_text = match pg_sys::debug_query_string {
                 text if text.is_null() => c"",
                 text => CStr::from_ptr(text),
             };
-            let (query_text, splitters) = (query_text.to_bytes(), partitioner.get_splitters());
+            let (query_text, splitters) = (query_text.to_bytes(), division.splitters);
             let chain_count = parameters.participant_count * parameters.bucket_count;
             allocate_chunks(
                 parallel_context,
                 &[
-                    (Key::Header, size_of::<Header>()),
+                    (Key::Header, size_of::<Header<M>>()),
                     (Key::Splitters, size_of_val(splitters)),
-                    (Key::Chains, chain_count * size_of::<Chain>()),
+                    (Key::Chains, chain_count * size_of::<M::Chain>()),
                     (
                         Key::Reports,
-                        parameters.participant_count * size_of::<ReportSlot>(),
+                        parameters.participant_count * size_of::<ReportSlot<M>>(),
+                    ),
+                    (
+                        Key::TaskOutputs,
+                        parameters.bucket_count * size_of::<M::TaskOutput>(),
                     ),
                     (
                         Key::Scan,
@@ -139,7 +162,7 @@ impl SharedBuild {
                 ],
             );
             let (toc, segment) = ((*parallel_context).toc, (*parallel_context).seg);
-            let header = find_chunk::<Header>(toc, Key::Header);
+            let header = find_chunk::<Header<M>>(toc, Key::Header);
             let shared = Self {
                 toc,
                 header,
@@ -155,7 +178,7 @@ impl SharedBuild {
             (*header).parameters = parameters;
             ffi::BarrierInit(&raw mut (*header).barrier, 0);
             pg_sys::SharedFileSetInit(&raw mut (*header).file_set, segment);
-            find_chunk::<Splitter>(toc, Key::Splitters)
+            find_chunk::<M::Splitter>(toc, Key::Splitters)
                 .copy_from(splitters.as_ptr(), splitters.len());
             find_chunk::<u8>(toc, Key::QueryText).copy_from(query_text.as_ptr(), query_text.len());
             pg_sys::table_parallelscan_initialize(table, find_chunk(toc, Key::Scan), snapshot);
@@ -195,7 +218,7 @@ impl SharedBuild {
     pub unsafe fn attach_worker(segment: *mut pg_sys::dsm_segment, toc: *mut shm_toc) -> Self {
         // SAFETY: the leader filled the chunks before it launched this worker.
         unsafe {
-            let header = find_chunk::<Header>(toc, Key::Header);
+            let header = find_chunk::<Header<M>>(toc, Key::Header);
             pg_sys::debug_query_string = find_chunk::<c_char>(toc, Key::QueryText);
             pg_sys::pgstat_report_activity(
                 pg_sys::BackendState::STATE_RUNNING,
@@ -253,16 +276,13 @@ impl SharedBuild {
         self.parameters.is_concurrent
     }
 
-    pub fn get_plan(&self) -> (Limits, Partitioner) {
+    pub fn get_plan(&self) -> (M::Plan, &[M::Splitter]) {
         // SAFETY: the chunk has this many splitters, which do not change.
         let splitters = unsafe {
             let first = find_chunk(self.toc, Key::Splitters);
-            std::slice::from_raw_parts(first, self.parameters.bucket_count - 1)
+            std::slice::from_raw_parts(first, self.parameters.splitter_count)
         };
-        (
-            self.parameters.limits,
-            Partitioner::from_splitters(splitters),
-        )
+        (self.parameters.plan, splitters)
     }
 
     pub fn get_file_set(&self) -> *mut pg_sys::FileSet {
@@ -295,17 +315,17 @@ impl SharedBuild {
     }
 
     /// Belongs to the scan phase.
-    pub fn publish_chains(&self, chains: &[Chain]) {
+    pub fn publish_chains(&self, chains: &[M::Chain]) {
         assert_eq!(chains.len(), self.parameters.bucket_count);
         // SAFETY: the row is this participant's, and no one reads it in this phase.
         unsafe {
-            let first = find_chunk::<Chain>(self.toc, Key::Chains);
+            let first = find_chunk::<M::Chain>(self.toc, Key::Chains);
             (first.add(self.participant * chains.len())).copy_from(chains.as_ptr(), chains.len());
         }
     }
 
     /// Returns all participants' chains, and the bucket count. Follows the scan phase.
-    pub fn get_chains(&self) -> (&[Chain], usize) {
+    pub fn get_chains(&self) -> (&[M::Chain], usize) {
         let Parameters {
             participant_count,
             bucket_count,
@@ -337,22 +357,40 @@ impl SharedBuild {
     }
 
     /// Belongs to the pack phase.
-    pub fn publish_report(&self, report: Report) {
+    pub fn publish_report(&self, report: Report<M::ParticipantOutput>) {
         // SAFETY: the slot is this participant's, and no one reads it in this phase.
         unsafe { (*self.get_slot(self.participant)).report = report };
     }
 
     /// Follows the pack phase.
-    pub fn list_reports(&self) -> Vec<Report> {
+    pub fn list_reports(&self) -> Vec<Report<M::ParticipantOutput>> {
         (0..self.parameters.participant_count)
             // SAFETY: the reports no longer change.
             .map(|participant| unsafe { (*self.get_slot(participant)).report })
             .collect()
     }
 
-    fn get_slot(&self, participant: usize) -> *mut ReportSlot {
+    /// Belongs to the pack phase, and to the participant that has claimed `task`.
+    pub fn publish_task_output(&self, task: usize, output: M::TaskOutput) {
+        // SAFETY: no one else uses the element in this phase.
+        unsafe { self.locate_task_output(task).write(output) };
+    }
+
+    /// Follows the pack phase.
+    pub fn get_task_output(&self, task: usize) -> M::TaskOutput {
+        // SAFETY: the outputs no longer change.
+        unsafe { self.locate_task_output(task).read() }
+    }
+
+    fn locate_task_output(&self, task: usize) -> *mut M::TaskOutput {
+        assert!(task < self.parameters.bucket_count);
+        // SAFETY: the chunk has one element for each bucket.
+        unsafe { find_chunk::<M::TaskOutput>(self.toc, Key::TaskOutputs).add(task) }
+    }
+
+    fn get_slot(&self, participant: usize) -> *mut ReportSlot<M> {
         // SAFETY: the chunk has one slot for each participant.
-        unsafe { find_chunk::<ReportSlot>(self.toc, Key::Reports).add(participant) }
+        unsafe { find_chunk::<ReportSlot<M>>(self.toc, Key::Reports).add(participant) }
     }
 }
 
