@@ -167,6 +167,15 @@ impl TrafficReport {
         self.compute_percentile_ms(99, interval)
     }
 
+    /// Counts the transactions scheduled in `interval` that took longer than `min_latency`.
+    pub fn count_slower(&self, min_latency: Duration, interval: &Range<SystemTime>) -> usize {
+        (self.0.iter())
+            .filter(|transaction| {
+                interval.contains(&transaction.start_time) && transaction.latency > min_latency
+            })
+            .count()
+    }
+
     /// Returns a latency of the transactions scheduled in `interval`; NaN if there are none.
     pub fn compute_percentile_ms(&self, percentile: usize, interval: &Range<SystemTime>) -> f64 {
         let mut latencies: Vec<_> = (self.0.iter())

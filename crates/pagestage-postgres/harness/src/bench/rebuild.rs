@@ -13,6 +13,9 @@ use crate::{Pgbench, Server, Session, TrafficReport};
 const CONTROL_INTERVAL: Duration = Duration::from_secs(3);
 /// Each client loads libraries and plans its statements in this time.
 const WARM_UP_INTERVAL: Duration = Duration::from_secs(4);
+const WINDOW: Duration = Duration::from_secs(1);
+/// For each of [`SCRIPTS`], the latency above which a transaction is counted.
+const SLOW_LATENCIES: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(10)];
 const MIN_RECALL: f64 = 0.7;
 const ZIPF_EXPONENT: f64 = 1.05;
 
@@ -181,6 +184,22 @@ fn compute_latencies(
             let p99_ms = traffic.compute_p99_ms(&interval);
             figures.push((format!("{name} p99 {label}, ms"), p99_ms));
         }
+        // Each client plans again after each catalog change. That is a fixed count of slow
+        // transactions, which is over 1% only of a short rebuild. These two figures do not depend on
+        // the rebuild's length.
+        let last_start = build.interval.start.max(build.interval.end - WINDOW);
+        let worst_p99_ms = (0..)
+            .map(|step| build.interval.start + WINDOW / 4 * step)
+            .take_while(|&start| start < last_start)
+            .chain([last_start])
+            .map(|start| traffic.compute_p99_ms(&(start..start + WINDOW)))
+            .fold(f64::NAN, f64::max);
+        figures.push((format!("{name} p99 in the worst second, ms"), worst_p99_ms));
+        let slow_count = traffic.count_slower(SLOW_LATENCIES[script], &build.interval);
+        figures.push((
+            format!("{name}s over {:?}", SLOW_LATENCIES[script]),
+            slow_count as f64,
+        ));
     }
     figures
 }
