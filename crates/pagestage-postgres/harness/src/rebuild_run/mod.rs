@@ -28,6 +28,11 @@ const SETTINGS: &str = "
     pagestage.page_cache_size = 1MB
     shared_buffers = 8MB
     wal_retrieve_retry_interval = 100ms";
+/// With the last setting, even these small tables get many buckets.
+const EXTENSION_BUILDS: &str = "pagestage.parallel_gist_build = on;
+    SET pagestage.min_btree_build_workers = 1; SET min_parallel_table_scan_size = 0";
+const SERVER_BUILDS: &str = "pagestage.parallel_gist_build = off;
+    SET pagestage.min_btree_build_workers = 0; RESET min_parallel_table_scan_size";
 const WRITER_COUNT: i32 = 4;
 const IDS_PER_WRITER: i32 = 600;
 const STATISTICS: [&str; 4] = [
@@ -128,7 +133,7 @@ impl Rebuild {
             "SET pagestage.validation = {}; SET pagestage.publish_mode = {};
              SET default_transaction_isolation = '{}'; SET pagestage.staging = {is_staged};
              SET max_parallel_maintenance_workers = {worker_count};
-             SET pagestage.parallel_gist_build = {}",
+             SET {}",
             choose_text(&["log", "log", "verify"]),
             choose_text(&["streamed", "overlapped", "fenced"]),
             choose_text(&[
@@ -137,7 +142,7 @@ impl Rebuild {
                 "repeatable read",
                 "serializable"
             ]),
-            choose_text(&["on", "off"]),
+            choose_text(&[EXTENSION_BUILDS, SERVER_BUILDS]),
         );
         Self {
             settings,

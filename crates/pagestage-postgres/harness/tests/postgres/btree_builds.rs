@@ -53,15 +53,16 @@ fn check_index(session: &mut Session) -> Result<()> {
 fn compare_with_stock(testbed: &Testbed, session: &mut Session, statement: &str) -> Result<i64> {
     let writes = testbed.arm_point(WRITE_POINT, Action::Trigger)?;
     session.run_script(statement)?;
-    let write_count = writes.count_hits();
-    ensure!(write_count > 0, "the server has built the index");
+    ensure!(writes.count_hits() > 0, "the server has built the index");
+    drop(writes);
+    let writes = testbed.arm_point(WRITE_POINT, Action::Trigger)?;
     check_index(session)?;
     session.run_script(&format!(
         "SET pagestage.min_btree_build_workers = 0; {}; RESET ALL",
         statement.replace("samples_index", "stock_index")
     ))?;
     ensure!(
-        writes.count_hits() == write_count,
+        writes.count_hits() == 0,
         "the extension has built both indexes"
     );
     let [row_count, stock_row_count] = ["samples_index", "stock_index"].map(|name| {
@@ -81,7 +82,7 @@ fn compare_with_stock(testbed: &Testbed, session: &mut Session, statement: &str)
     }
     // Each of the 32 buckets can add two pages.
     ensure!(
-        session.query_value(
+        session.query_value::<bool>(
             "SELECT pg_relation_size('samples_index') <= pg_relation_size('stock_index') * 1.02 + 64 * 8192
                     AND ours.allequalimage = stock.allequalimage
              FROM bt_metap('samples_index') AS ours, bt_metap('stock_index') AS stock"
@@ -178,7 +179,6 @@ fn server_builds_all_other_indexes() -> Result<()> {
 #[test]
 fn duplicate_is_found_at_each_boundary() -> Result<()> {
     let (testbed, mut session) = start_with_samples(12)?;
-    let writes = testbed.arm_point("postgres.btree.workers_launched", Action::Trigger)?;
     for id in 1..12 {
         for (kind, key, option) in [
             ("", format!("id - (id > {id})::int"), ""),
@@ -189,13 +189,13 @@ fn duplicate_is_found_at_each_boundary() -> Result<()> {
                 "NULLS NOT DISTINCT",
             ),
         ] {
-            let hit_count = writes.count_hits();
+            let launch = testbed.arm_point("postgres.btree.workers_launched", Action::Trigger)?;
             let error = session.expect_error(&format!(
                 "CREATE UNIQUE INDEX {kind} samples_index ON samples (({key})) {option}"
             ))?;
             assert_eq!(error.code(), &SqlState::UNIQUE_VIOLATION, "{key}");
             assert_eq!(error.constraint(), Some("samples_index"), "{key}");
-            assert_eq!(writes.count_hits(), hit_count + 1);
+            assert_eq!(launch.count_hits(), 1);
             session.run_statement("DROP INDEX IF EXISTS samples_index")?;
         }
     }
