@@ -88,6 +88,7 @@ so `git grep -l WORD journal/bugs` finds the reports on a subject. [Known issues
 - [The speed of scans and builds](postgres-speed.md)
 - [Reads that miss every cache](postgres-misses.md)
 - [Parallel GiST builds without a sort or picksplit](parallel-gist-builds.md)
+- [B-tree builds by key ranges](parallel-btree-builds.md)
 - [Validating a concurrent build from a log](validation-from-a-log.md)
 - [Building indexes on other machines](builders.md)
 - [An independent test of the insertion log, the parallel GiST build and the layout codec](rebuild-review.md)
