@@ -97,7 +97,7 @@ impl CreditPacer {
     /// log itself waits for a quorum, so leaving them out is safe. Returns `false` at a pause.
     fn request_credit(&mut self) -> Result<bool, UploadError> {
         let mut pending = self.list_reachable_replicas();
-        let minority_size = self.replicas.len() / 2;
+        let minority_size = compute_minority_size(self.replicas.len());
         let mut backoff = StoreBackoff::new(self.store_full_timeout);
         loop {
             self.control.check_not_cancelled()?;
@@ -160,5 +160,19 @@ impl CreditPacer {
             .filter(|replica| !self.failure_times.contains_key(&replica.id))
             .cloned()
             .collect()
+    }
+}
+
+/// Returns how many of `replica_count` replicas a quorum can do without.
+fn compute_minority_size(replica_count: usize) -> usize {
+    replica_count.saturating_sub(1) / 2
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn half_of_the_replicas_are_no_minority() {
+        let sizes = [0, 1, 3, 4, 5, 6].map(super::compute_minority_size);
+        assert_eq!(sizes, [0, 0, 1, 1, 2, 2]);
     }
 }
