@@ -62,7 +62,7 @@ groups:
         labels:
           severity: critical
         annotations:
-          summary: '{{ $labels.instance }} refuses new pages. Drop relations or add a store node.'
+          summary: '{{ $labels.instance }} refuses growth. Drop relations or add a store node.'
 
       - alert: PagestageStoreDiskLow
         expr: pagestage_store_disk_available_bytes / pagestage_store_disk_total_bytes < 0.15

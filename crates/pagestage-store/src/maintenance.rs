@@ -230,6 +230,7 @@ fn run_space_measurement(service: &Service) {
     let context = &service.groups.context;
     loop {
         (service.bulk).set_protected_bytes(context.directory.set_usage(measure_usage(service)));
+        *context.pausable_databases.write() = service.groups.list_pausable_databases();
         if let Err(error) = context.directory.refresh_space() {
             tracing::debug!(%error, "cannot measure or reserve disk space");
         }
@@ -273,6 +274,9 @@ fn purge_log(groups: &Groups, catch_up_bytes: u64) -> Result<(), NodeError> {
         if replica.database.get_durable_index() < replica.group.get_status().first_index {
             replica.database.request_checkpoint();
         }
+    }
+    if groups.context.is_low_on_space() {
+        groups.context.log.delete_recycled_files()?;
     }
     Ok(())
 }

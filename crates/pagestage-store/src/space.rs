@@ -107,6 +107,12 @@ pub(crate) fn compute_quorum_space(
     majority.reduce(NodeSpace::intersect_with)
 }
 
+/// Returns whether a follower may drop appends to keep free space, given the space of the other reachable
+/// replicas. It does so only while it is full, so those that remain never lose their quorum to it (Q7).
+pub(crate) fn can_pause_follower(others: &[NodeSpace], replica_count: usize) -> bool {
+    others.iter().filter(|space| !space.is_full()).count() > replica_count / 2
+}
+
 /// Returns the grant for a group with `space`. `remaining_quota_bytes` is `u64::MAX` without a quota.
 pub(crate) fn compute_grant(space: NodeSpace, remaining_quota_bytes: u64) -> SpaceGrant {
     let (state, max_bytes) = match (space.state, remaining_quota_bytes) {
@@ -148,6 +154,16 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn paused_followers_leave_a_majority(budgets in prop::collection::vec(generate_budget(), 1..7)) {
+            let spaces = Vec::from_iter(budgets.iter().map(DiskBudget::compute_space));
+            let is_paused = |index: &usize| {
+                let others = [&spaces[..*index], &spaces[index + 1..]].concat();
+                spaces[*index].is_full() && can_pause_follower(&others, spaces.len())
+            };
+            prop_assert!(spaces.len() - (0..spaces.len()).filter(is_paused).count() > spaces.len() / 2);
+        }
+
         #[test]
         fn less_free_space_or_more_reservations_never_admit_more(budget in generate_budget(), change_bytes in generate_size()) {
             let space = budget.compute_space();

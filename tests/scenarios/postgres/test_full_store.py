@@ -14,6 +14,7 @@ from harness import (
     BugError,
     FaultPause,
     assert_correct,
+    keep_volumes_full,
     log_step,
     poll_until,
     require_setup,
@@ -75,12 +76,7 @@ def test_base_copy_fills_store_at_start(testbed, is_control):
     [
         # The disk has room for the live data and the Raft log, about 115 MiB, and for min_free_space.
         pytest.param(200, True, id="sufficient_disk"),
-        pytest.param(
-            140,
-            False,
-            id="small_disk",
-            marks=[pytest.mark.duration(80), pytest.mark.known_issue(is_timing_dependent=True)],
-        ),
+        pytest.param(140, False, id="small_disk", marks=pytest.mark.duration(40)),
     ],
 )
 def test_full_follower_cannot_reach_drop(testbed, is_control, size_mib, must_fill):
@@ -89,11 +85,12 @@ def test_full_follower_cannot_reach_drop(testbed, is_control, size_mib, must_fil
     store = testbed.create_store(settings={**SMALL_STORE_SETTINGS, "database.retention": "15s"}).start_cluster()
     server = testbed.start_primary(store, DISK_PROFILE)
     create_random_rows(server, 1000, 1600)
-    # A fix may also make the writer wait before the follower is full.
     statement = "CREATE TABLE large AS SELECT payload FROM generate_series(1, 100), random_rows"
     result = server.try_sql(statement, "CHECKPOINT", timeout_s=40)
     log_step("load:", result or "succeeded", f"free_mib={volume.get_free_mib():.1f}")
     if must_fill and not is_control:
+        # The follower stops short of its last bytes, so another program takes them and the released reserve.
+        keep_volumes_full(volume)
         wait_until(lambda: volume.get_free_mib() < 1, 30, "full disk of the follower", 0.1)
     server.try_sql(
         "SELECT pg_cancel_backend(pid) FROM pg_stat_activity"

@@ -68,6 +68,32 @@ fn wait_for_deletion(cluster: &TestCluster, nodes: &[Node], relations: &[Vec<u8>
 }
 
 #[test]
+fn quota_is_set_listed_and_removed_for_one_database() {
+    let cluster = start_cluster(3, 2);
+    let pages = generate_pages(1, PAGE_COUNT);
+    cluster.import_pages(1, &pages);
+    cluster.run_json("database set-quota --database 0 1MiB");
+    let list_states = || {
+        let databases = list_databases(&cluster).into_iter();
+        Value::from_iter(
+            databases.map(|database| json!([database["quota_bytes"], database["space"]])),
+        )
+    };
+    assert_eq!(
+        list_states(),
+        json!([[1 << 20, "over_quota"], [null, "available"]])
+    );
+    cluster.assert_contents(1, &pages);
+
+    cluster.run_json("database set-quota --database 0 none");
+    assert_eq!(
+        list_states(),
+        json!([[null, "available"], [null, "available"]])
+    );
+    (cluster.run_command("database set-quota --database 7 1MiB")).assert_error(1, "does not exist");
+}
+
+#[test]
 fn drop_deletes_only_its_database_and_only_without_a_writer() {
     let cluster = start_cluster(4, 2);
     let (relations, _) = import_relations(&cluster, 1);

@@ -12,7 +12,6 @@ use pagestage_transport::get_boot_time;
 
 use super::{Context, StateMachine};
 use crate::database::CommandResult;
-use crate::disk::measure_free_bytes;
 
 pub(super) type Replica = pagestage_consensus::Replica<NodeEnvironment>;
 
@@ -52,16 +51,18 @@ impl Environment for NodeEnvironment {
         self.context.network.get_member_lists().list_all_nodes()
     }
 
-    /// The log must not take all the space that an early reclamation has freed. The follower would lack
-    /// the space for the checkpoint that frees the log.
+    /// On a completely full disk, the follower would lack the space for the checkpoint that frees its log (Q7).
     fn is_saving_space(&self, unapplied_bytes: u64) -> bool {
-        let directory = &self.context.directory;
-        self.group != GroupId::Metadata
-            && directory.get_shared_space().has_recent_early_reclamation()
-            && measure_free_bytes(&directory.data_volume.path).is_ok_and(|free_bytes| {
+        let (context, GroupId::Database(database)) = (&self.context, self.group) else {
+            return false;
+        };
+        let min_free_bytes = (context.config.disk_reserve)
+            .min(context.config.min_free_space)
+            .0;
+        context.pausable_databases.read().contains(&database)
+            && (context.directory.data_volume.measure_available_bytes()).is_ok_and(|free_bytes| {
                 // An entry can still take space in the log and in an image file.
-                free_bytes.saturating_sub(2 * unapplied_bytes)
-                    < self.context.config.disk_reserve.as_u64()
+                free_bytes.saturating_sub(2 * unapplied_bytes) < min_free_bytes
             })
     }
 

@@ -99,6 +99,18 @@ impl LogFileSystem {
             .map_or(Ok(()), |message| Err(io::Error::other(message.clone())))
     }
 
+    /// Deletes the files of the append queue before `first_sequence`, in order, so that a crash leaves no gap.
+    pub(super) fn delete_files_before(&self, first_sequence: u64) -> io::Result<()> {
+        for (_, path) in self.queues[0].list_files()?.range(..first_sequence) {
+            match self.delete(path) {
+                // The engine has renamed it for reuse. Only a successful unlink frees any block.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+
     /// Must precede each change of a file.
     fn check_writable(&self) -> io::Result<()> {
         self.check_syncs()?;

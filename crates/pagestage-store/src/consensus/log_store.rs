@@ -75,6 +75,7 @@ struct WriteLatency {
 /// `max_unapplied_log`, and reads by one per follower.
 pub(crate) struct LogStore {
     engine: Arc<Engine>,
+    file_system: LogFileSystem,
     writes: Sender<QueuedWrite>,
     reads: Sender<Job>,
     pub(super) witness_file: Arc<WitnessFile>,
@@ -189,7 +190,7 @@ impl LogStore {
 
         let (writes, write_receiver) = crossbeam_channel::unbounded();
         let writer = LogWriter {
-            file_system,
+            file_system: file_system.clone(),
             engine: engine.clone(),
             lifecycle: lifecycle.clone(),
             latency: Arc::default(),
@@ -214,6 +215,7 @@ impl LogStore {
         })?;
         Ok(Self {
             engine,
+            file_system,
             writes,
             reads,
             witness_file,
@@ -318,6 +320,14 @@ impl LogStore {
         let mut databases = self.list_databases();
         databases.retain(|database| regions.contains(&to_region_id(GroupId::Database(*database))));
         Ok(databases)
+    }
+
+    /// Frees the purged files that the engine keeps for reuse. It then creates new ones instead.
+    pub(crate) fn delete_recycled_files(&self) -> std::io::Result<()> {
+        let (first_sequence, _) = self
+            .engine
+            .file_span(raft_engine::internals::LogQueue::Append);
+        self.file_system.delete_files_before(first_sequence)
     }
 
     pub(crate) fn get_used_bytes(&self) -> u64 {

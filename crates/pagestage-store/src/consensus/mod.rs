@@ -120,6 +120,9 @@ pub(crate) struct Context {
     /// The `members` of the configuration.
     configured_nodes: Vec<StoreNodeId>,
     is_sending_snapshot: AtomicBool,
+    /// The databases that have a quorum with space without this node (Q7).
+    pub(crate) pausable_databases:
+        parking_lot::RwLock<std::collections::HashSet<pagestage_proto::DatabaseId>>,
 }
 
 impl Context {
@@ -143,6 +146,7 @@ impl Context {
             pending_applies: PendingWrites::default(),
             configured_nodes: config.members.iter().map(|member| member.id).collect(),
             is_sending_snapshot: AtomicBool::new(false),
+            pausable_databases: Default::default(),
         }))
     }
 

@@ -70,7 +70,7 @@ impl QueueBounds {
         parse_sequence(path, self.extension)
     }
 
-    fn list_files(&self) -> io::Result<BTreeMap<u64, PathBuf>> {
+    pub(super) fn list_files(&self) -> io::Result<BTreeMap<u64, PathBuf>> {
         let paths = list_paths(&self.directory_path)?.into_iter();
         Ok((paths.filter_map(|path| Some((self.parse_sequence(&path)?, path)))).collect())
     }

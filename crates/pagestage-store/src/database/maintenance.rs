@@ -219,7 +219,6 @@ impl Maintainer {
         let released_ids = retained.list_released_relations(&self.storage.get_version().state);
         let position = (retained.lagging_index, released_ids.len());
         if !released_ids.is_empty() && position != self.early_reclaimed_position {
-            *self.storage.space.early_reclamation_time.write() = Some(Instant::now());
             self.storage.punch_garbage(Some(&retained))?;
             // Only a checkpoint lets the Raft log shrink.
             (self.storage.is_checkpoint_requested).store(true, Ordering::Relaxed);

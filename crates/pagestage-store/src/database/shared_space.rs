@@ -2,20 +2,15 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
 
 use pagestage_scheduler::{PacingConfig, Scheduler};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 
 /// The copies of all running compactions take at most the free space divided by this.
 const NODE_DIVISOR: u64 = 4;
 
 /// One compaction takes at most the unreserved part of that space divided by this.
 const ROUND_DIVISOR: u64 = 4;
-
-/// How long an early reclamation counts as recent. It spans several checkpoints, purges of the Raft
-/// log and further reclamations, each of which runs once per second.
-const EARLY_RECLAMATION_PERIOD: Duration = Duration::from_secs(5);
 
 /// Keeps the compactions of a node from filling its disk: each frees nothing until it has copied
 /// all its images.
@@ -26,8 +21,6 @@ pub struct SharedSpace {
     /// The free space that the databases' reservations keep from growth (Q1).
     pub(crate) protected_bytes: AtomicU64,
     reserved_bytes: Mutex<u64>,
-    /// When a lagging replica last freed relations that its leader has released.
-    pub(super) early_reclamation_time: RwLock<Option<Instant>>,
     /// Admits all background work of the node (R6).
     pub(crate) scheduler: Arc<Scheduler>,
 }
@@ -51,11 +44,6 @@ impl SharedSpace {
     /// Returns the free space below which the node refuses extents or growth.
     pub(super) fn get_min_free_bytes(&self) -> u64 {
         (self.min_free_bytes).max(self.protected_bytes.load(Ordering::Relaxed))
-    }
-
-    pub(crate) fn has_recent_early_reclamation(&self) -> bool {
-        (self.early_reclamation_time.read())
-            .is_some_and(|time| time.elapsed() < EARLY_RECLAMATION_PERIOD)
     }
 
     /// Returns whether `copy_bytes` can be reserved once no other compaction is running.

@@ -96,6 +96,10 @@ impl Volume {
         *self.space.read()
     }
 
+    pub(crate) fn measure_available_bytes(&self) -> io::Result<u64> {
+        Ok(measure_space(&self.directory)?.available_bytes)
+    }
+
     /// Measures the free space, and allocates the reserve if there is room for twice its size.
     pub(crate) fn refresh_space(&self) -> io::Result<()> {
         let space = measure_space(&self.directory)?;

@@ -1,5 +1,6 @@
 //! Supplies [`crate::space`] with the node's measurements and its peers' reports.
 
+use std::collections::HashSet;
 use std::time::Instant;
 
 use pagestage_proto::admin::GroupId;
@@ -8,7 +9,7 @@ use pagestage_proto::{DatabaseId, DatabaseStatus, SpaceGrant, StoreError, Writer
 use crate::database::Command;
 use crate::database_replica::DatabaseReplica;
 use crate::groups::Groups;
-use crate::space::{NodeSpace, compute_grant, compute_quorum_space};
+use crate::space::{NodeSpace, can_pause_follower, compute_grant, compute_quorum_space};
 
 impl Groups {
     /// Returns the space that the group would have under any leader.
@@ -16,6 +17,24 @@ impl Groups {
         let state = self.metadata.get_state();
         let replicas = state.get_replicas(GroupId::Database(database));
         compute_quorum_space(self.liveness.list_spaces(replicas), replicas.len())
+    }
+
+    /// Returns the databases whose other replicas have a quorum with space (Q7).
+    pub(crate) fn list_pausable_databases(&self) -> HashSet<DatabaseId> {
+        let state = self.metadata.get_state();
+        let can_pause = |database: &DatabaseId| {
+            let replicas = state.get_replicas(GroupId::Database(*database));
+            let others = Vec::from_iter(
+                replicas
+                    .iter()
+                    .copied()
+                    .filter(|node| *node != self.config.node_id),
+            );
+            can_pause_follower(&self.liveness.list_spaces(&others), replicas.len())
+        };
+        (self.list_databases().iter().map(|replica| replica.id))
+            .filter(can_pause)
+            .collect()
     }
 
     pub(crate) fn compute_space_grant(&self, replica: &DatabaseReplica) -> SpaceGrant {
