@@ -49,11 +49,10 @@ fn wait_for_export(end: u64) -> u64 {
 /// Precedes the assignment of a transaction ID that a successor would not skip without the WAL up
 /// to `end`. The process may be exiting.
 #[pg_guard]
-pub unsafe extern "C-unwind" fn wait_for_xid_copy(end: u64, _has_reserve: bool) -> bool {
+pub unsafe extern "C-unwind" fn wait_for_xid_copy(end: u64) {
     let timeout = interrupt::is_backend_exiting().then_some(interrupt::CLEANUP_TIMEOUT);
     let wait = || interrupt::run_with_timeout(timeout, || wait_until_stored(end));
     interrupt::run_with_statement_timeout(wait).or_raise();
-    true
 }
 
 /// Runs after the commit record has been flushed, so it cannot raise an error. Its return makes the
