@@ -21,12 +21,6 @@ LOG_TAIL_LINE_COUNT = 40
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--control", action="store_true", help="leave each trigger out, and expect no bug")
     parser.addoption("--save-logs", type=Path, metavar="DIRECTORY", help="copy the logs of all nodes and servers there")
-    parser.addoption("--fill-seeds", type=int, default=1, metavar="N", help="run the random fills with N seeds")
-
-
-def pytest_generate_tests(metafunc: pytest.Metafunc) -> None:
-    if "fill_seed" in metafunc.fixturenames:
-        metafunc.parametrize("fill_seed", range(metafunc.config.getoption("fill_seeds")))
 
 
 def pytest_xdist_auto_num_workers() -> int:

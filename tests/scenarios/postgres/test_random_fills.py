@@ -196,6 +196,7 @@ class FillRun:
 
 
 @pytest.mark.duration(120)
+@pytest.mark.parametrize("fill_seed", range(int(os.environ.get("PAGESTAGE_FILL_SEEDS", 1))))
 def test_store_fills_at_random_moments(testbed, is_control, fill_seed):
     """No statement stalls or fails with another error than disk_full, and no acknowledged change is lost. Each seed
     has six moments. The control replaces nothing.
