@@ -25,6 +25,14 @@ The cap first counted the whole file system. A few test servers would then have 
 
 Two smaller faults had other causes. Logged pages now need only the log's space, and not that for extents. A pass before `finish` waits half a second for a full store, and not the whole timeout.
 
+## A follower with a small disk
+
+With the rules above, the scenario with a follower of 140 MiB still failed in 4 of 6 runs. The first guess was one stall, and the logs showed two causes.
+In one run the follower's log had taken the space of its checkpoint. In three it had caught up, and ended just below the 30 MiB that the scenario expects, with over 40 MiB of log files that held no live entry.
+
+A follower now stops at `disk_reserve` while the others have a quorum with space (Q7), which replaces a timer of 5 s after each early reclamation. A full node also deletes its recycled log files.
+The scenario then passed 5 of 5 runs, with 39 to 64 MiB free. The follower no longer fills its own disk, so in the variant that needs a completely full one, another program takes the rest.
+
 ## What remains
 
-If another program takes the last byte of a disk, including the space that the node releases, the node cannot write. The replay at a start and the creation of a replica then still wait.
+If another program takes the last byte of a disk, including the space that the node releases, the node cannot write. The replay at a start then still waits.

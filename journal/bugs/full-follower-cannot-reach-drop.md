@@ -20,3 +20,5 @@ the follower has caught up. If both other disks are lost before that, the follow
 **Remaining.** Only drops and aborts free space this way. A disk that is filled by live data and the Raft log needs more space, as the manual states
 for a full node. The scenario first had such a disk, of 140 MiB, which is below `min_free_space` even after the drop; it now has 200 MiB. An independent review found that this also hid [a bug](stale-free-space.md).
 The original scenario is therefore kept, as the known issue `small-follower-stays-full`.
+
+**Later.** The follower now [stops before its disk is full](../space-reservations.md#a-follower-with-a-small-disk), and that scenario passes.

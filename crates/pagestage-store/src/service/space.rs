@@ -1,6 +1,7 @@
 //! Supplies [`crate::space`] with the node's measurements and its peers' reports.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Instant;
 
 use pagestage_proto::admin::GroupId;
@@ -21,19 +22,21 @@ impl Groups {
 
     /// Returns the databases whose other replicas have a quorum with space (Q7).
     pub(crate) fn list_pausable_databases(&self) -> HashSet<DatabaseId> {
-        let state = self.metadata.get_state();
-        let can_pause = |database: &DatabaseId| {
-            let replicas = state.get_replicas(GroupId::Database(*database));
+        let can_pause = |replica: &&Arc<DatabaseReplica>| {
+            // During a move, the placement omits voters that a quorum can need.
+            let status = replica.group.get_status();
             let others = Vec::from_iter(
-                replicas
+                status
+                    .voters
                     .iter()
                     .copied()
                     .filter(|node| *node != self.config.node_id),
             );
-            can_pause_follower(&self.liveness.list_spaces(&others), replicas.len())
+            !status.is_joint
+                && can_pause_follower(&self.liveness.list_spaces(&others), status.voters.len())
         };
-        (self.list_databases().iter().map(|replica| replica.id))
-            .filter(can_pause)
+        (self.list_databases().iter().filter(can_pause))
+            .map(|replica| replica.id)
             .collect()
     }
 
