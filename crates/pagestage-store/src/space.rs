@@ -59,16 +59,14 @@ impl DiskBudget {
     }
 
     pub(crate) fn compute_space(&self) -> NodeSpace {
-        let unreserved_bytes = (self.available_bytes).checked_sub(self.compute_reserved_bytes());
+        let unreserved_bytes = (self.available_bytes).saturating_sub(self.compute_reserved_bytes());
         NodeSpace {
             state: match unreserved_bytes {
-                None => SpaceState::Exhausted,
+                0 => SpaceState::Exhausted,
                 _ if self.available_bytes < self.compute_growth_limit() => SpaceState::Full,
                 _ => SpaceState::Available,
             },
-            granted_bytes: unreserved_bytes.unwrap_or(0)
-                / GRANT_DIVISOR
-                / self.replica_count.max(1),
+            granted_bytes: unreserved_bytes / GRANT_DIVISOR / self.replica_count.max(1),
         }
     }
 }
@@ -180,7 +178,7 @@ mod tests {
             let reserved_bytes = budget.compute_reserved_bytes();
             prop_assert!(budget.compute_growth_limit() >= 2 * reserved_bytes);
             let state = budget.compute_space().state;
-            prop_assert_eq!(state.admits_demand(SpaceDemand::Cleanup), budget.available_bytes >= reserved_bytes);
+            prop_assert_eq!(state.admits_demand(SpaceDemand::Cleanup), budget.available_bytes > reserved_bytes);
             prop_assert!(!state.admits_demand(SpaceDemand::Growth) || budget.available_bytes >= budget.min_free_bytes);
         }
 
@@ -221,6 +219,18 @@ mod tests {
             let expected = full_count > 0 && spaces.len() - full_count <= replica_count / 2;
             prop_assert_eq!(compute_quorum_space(spaces, replica_count).is_some_and(NodeSpace::is_full), expected);
         }
+    }
+
+    #[test]
+    fn disk_without_a_free_byte_is_exhausted_without_any_reserve() {
+        let budget = DiskBudget {
+            total_bytes: 0,
+            available_bytes: 0,
+            min_free_bytes: 0,
+            requested_bytes: 0,
+            replica_count: 1,
+        };
+        assert_eq!(budget.compute_space().state, SpaceState::Exhausted);
     }
 
     #[test]
