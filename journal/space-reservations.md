@@ -33,6 +33,13 @@ In one run the follower's log had taken the space of its checkpoint. In three it
 A follower now stops at `disk_reserve` while the others have a quorum with space (Q7), which replaces a timer of 5 s after each early reclamation. A full node also deletes its recycled log files.
 The scenario then passed 5 of 5 runs, with 39 to 64 MiB free. The follower no longer fills its own disk, so in the variant that needs a completely full one, another program takes the rest.
 
+## The seeded run
+
+`test_random_fills.py` fills a store of three nodes under load, and then restarts, kills, restores or promotes a server, or restarts store nodes. In the first run of 34 seeds with six moments each, 33 seeds passed.
+In the other, the full store ended the standby's reader lease while its promotion waited for the previous read lease, and the standby reset. A full store now keeps the leases for five minutes after a change of the writer.
+
+A property test found that a disk without a free byte still gave grants if the reserve was zero.
+
 ## What remains
 
 If another program takes the last byte of a disk, including the space that the node releases, the node cannot write. The replay at a start then still waits.

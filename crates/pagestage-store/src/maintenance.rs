@@ -1,14 +1,14 @@
 //! Periodic work. Each thread has its own kind of delay, so that none holds up another.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
 use pagestage_consensus::{FoundingId, MetadataCommand};
-use pagestage_proto::StoreNodeId;
 use pagestage_proto::admin::GroupId;
+use pagestage_proto::{DatabaseId, Epoch, StoreNodeId};
 
 use crate::NodeError;
 use crate::consensus::{NodeReport, PeerMessage, PeerRequest};
@@ -283,10 +283,17 @@ fn purge_log(groups: &Groups, catch_up_bytes: u64) -> Result<(), NodeError> {
 
 fn run_database_maintenance(service: &Service) {
     let (groups, context) = (&service.groups, &service.groups.context);
+    let mut takeovers = HashMap::<DatabaseId, Takeover>::new();
     while context.lifecycle.sleep(DATABASE_INTERVAL) {
         let replicas = groups.list_databases();
+        takeovers.retain(|database, _| groups.get_database(*database).is_some());
         for replica in &replicas {
-            maintain_database(service, replica);
+            let epoch = replica.database.get_writer().map(|writer| writer.epoch);
+            let is_new_writer = takeovers
+                .entry(replica.id)
+                .or_default()
+                .observe_epoch(epoch);
+            maintain_database(service, replica, is_new_writer);
         }
         let get_size = |replica: &Arc<DatabaseReplica>| {
             (
@@ -347,7 +354,30 @@ fn has_leaders(groups: &Groups, owner: Option<GroupId>) -> bool {
 /// How long one round waits for the metadata to record a drop.
 const DROP_TIMEOUT: Duration = Duration::from_secs(1);
 
-fn maintain_database(service: &Service, replica: &DatabaseReplica) {
+/// How long after a change of the writer a full store keeps the reader leases. A promotion reads at
+/// its standby's lease after it has fenced the primary, and would fail without it (Q3).
+const TAKEOVER_PERIOD: Duration = Duration::from_mins(5);
+
+/// The last change of a database's writer that this process has seen.
+#[derive(Default)]
+struct Takeover {
+    epoch: Option<Epoch>,
+    time: Option<Instant>,
+}
+
+impl Takeover {
+    /// Returns whether `epoch` has replaced another one within [`TAKEOVER_PERIOD`].
+    fn observe_epoch(&mut self, epoch: Option<Epoch>) -> bool {
+        if std::mem::replace(&mut self.epoch, epoch).is_some_and(|previous| Some(previous) != epoch)
+        {
+            self.time = Some(Instant::now());
+        }
+        self.time
+            .is_some_and(|time| time.elapsed() < TAKEOVER_PERIOD)
+    }
+}
+
+fn maintain_database(service: &Service, replica: &DatabaseReplica, is_new_writer: bool) {
     let groups = &service.groups;
     if let Err(error) = replica.database.check_health() {
         return groups
@@ -365,7 +395,7 @@ fn maintain_database(service: &Service, replica: &DatabaseReplica) {
     }
     // A full store keeps no history beyond the retention period (R12).
     let is_full = (groups.get_quorum_space(replica.id)).is_some_and(NodeSpace::is_full);
-    let lease_limit_bytes = match is_full || service.bulk.is_store_full() {
+    let lease_limit_bytes = match !is_new_writer && (is_full || service.bulk.is_store_full()) {
         true => 0,
         false => groups.config.database.reader_lease_limit.as_u64(),
     };

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use pagestage_client::{ClientError, Route};
+use pagestage_client::{ClientError, LogAppender, Route};
 use pagestage_proto::{
     BlockNumber, DatabaseId, Fork, Lsn, MAX_READER_REPORT_BYTES, PAGE_SIZE, PageImage, ReadPoint,
-    ReaderLease, ReaderLeaseStatus, Record, Request, Response, StoreError, StoreNodeId,
+    ReaderLease, ReaderLeaseStatus, Record, Request, Response, StoreError, StoreNodeId, WriterId,
 };
 use pagestage_store::StoreConfig;
 use pagestage_store::testing::{TestCluster, wait_until};
@@ -210,6 +210,33 @@ fn a_full_store_ends_a_lease_that_keeps_history() {
     cluster.start_node(0);
     wait_for_horizon(&mut writer, 0, last_lsn);
     assert_expired(&mut writer, lease);
+}
+
+#[test]
+fn a_full_store_keeps_a_lease_after_a_change_of_the_writer() {
+    let mut cluster = TestCluster::start_with_config(1, use_no_retention);
+    let mut writer = Writer::attach(&cluster, DATABASE);
+    let mut client = create_client(&cluster);
+    client.reserve_space(writer.writer_epoch, 1).unwrap();
+    cluster.stop_node(0);
+    cluster.get_config_mut(0).replication.min_free_space = ByteSize::pib(1);
+    cluster.start_node(0);
+    // The horizon moves only in a round of maintenance, which also observes the epoch.
+    let last_lsn = writer.append_pages(1);
+    wait_for_horizon(&mut writer, 0, last_lsn);
+    client.release_read_lease(writer.writer_epoch).unwrap();
+    let (writer_epoch, attach_lsn) = client.attach_writer(DATABASE, WriterId(2), true).unwrap();
+    writer.appender = LogAppender::new(&client, writer_epoch, attach_lsn);
+
+    overwrite_pages(&mut writer, 1);
+    let mut lease = acquire_lease(&mut writer, LEASE_TIMEOUT);
+    for _ in 0..4 {
+        let next_lsn = overwrite_pages(&mut writer, 1);
+        overwrite_pages(&mut writer, 1);
+        lease.lsn = next_lsn;
+        client.renew_reader_lease(lease).unwrap();
+        wait_for_horizon(&mut writer, 0, next_lsn);
+    }
 }
 
 #[test]
