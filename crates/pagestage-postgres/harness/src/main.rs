@@ -13,6 +13,9 @@ enum Command {
     /// Measure many servers that rebuild at the same time, on one machine or on several.
     #[command(subcommand)]
     Night(bench::night::NightCommand),
+    /// Measure the rebuild of a large table on a pool of builders, on one machine or on several.
+    #[command(subcommand)]
+    Pool(bench::pool::PoolCommand),
     /// Write indexes and tables to files, whose pages `pagestage bench run` can publish.
     Pages(bench::pages::PagesOptions),
     /// Measure a continuous backup under traffic, and its restore.
@@ -34,6 +37,7 @@ fn main() -> anyhow::Result<()> {
         Command::Demo(options) => demo::run_demo(&options),
         Command::Bench(options) => bench::run_bench(&options),
         Command::Night(command) => command.run(),
+        Command::Pool(command) => command.run(),
         Command::Pages(options) => bench::pages::write_pages(&options),
         Command::Backup(options) => bench::backup::run_backup_bench(&options),
         Command::StandbyBench(options) => standby_bench::run_standby_bench(&options),

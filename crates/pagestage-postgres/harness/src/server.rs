@@ -308,7 +308,7 @@ impl Server {
         self.start()
     }
 
-    fn get_pid(&self) -> Result<u32> {
+    pub(crate) fn get_pid(&self) -> Result<u32> {
         Ok(self
             .postmaster
             .as_ref()
@@ -316,7 +316,7 @@ impl Server {
             .id())
     }
 
-    fn list_children(&self) -> Result<Vec<u32>> {
+    pub(crate) fn list_children(&self) -> Result<Vec<u32>> {
         let pid = self.get_pid()?;
         let all_pids = fs::read_dir("/proc")?
             .filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());

@@ -45,6 +45,13 @@ impl Session {
             .with_context(|| statement.trim().to_owned())
     }
 
+    /// Returns the input of a `COPY FROM STDIN`.
+    pub fn begin_copy(&mut self, statement: &str) -> Result<postgres::CopyInWriter<'_>> {
+        self.0
+            .copy_in(statement)
+            .with_context(|| statement.to_owned())
+    }
+
     /// Runs a statement that must fail, and returns the server's error.
     pub fn expect_error(&mut self, statement: &str) -> Result<DbError> {
         match self.0.batch_execute(statement) {

@@ -2,11 +2,13 @@
 
 pub mod backup;
 mod deployment;
+mod machine;
 pub mod night;
 mod operations;
 pub mod pages;
 mod partitions;
 mod phases;
+pub mod pool;
 mod rebuild;
 mod report;
 

@@ -16,7 +16,7 @@ const WARM_UP_INTERVAL: Duration = Duration::from_secs(4);
 const WINDOW: Duration = Duration::from_secs(1);
 /// For each of [`SCRIPTS`], the latency above which a transaction is counted.
 const SLOW_LATENCIES: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(10)];
-const MIN_RECALL: f64 = 0.7;
+pub(super) const MIN_RECALL: f64 = 0.7;
 const ZIPF_EXPONENT: f64 = 1.05;
 
 /// The label and the name of each counter whose increase is reported. They include the traffic.
@@ -56,13 +56,18 @@ pub(super) fn create_tables(
     Ok(())
 }
 
+/// Returns the pgbench command that sets `id` to a skewed value from 1 to `row_count`.
+pub(super) fn format_id_choice(row_count: i32) -> String {
+    format!(
+        "\\set id 1 + permute(random_zipfian(1, {row_count}, {ZIPF_EXPONENT}) - 1, {row_count}, 1)"
+    )
+}
+
 /// Returns pgbench scripts that read one row and update its indexed columns. Each fails unless it
 /// finds exactly that row.
 pub(super) fn create_scripts(session: &mut Session, table: &str) -> Result<Vec<(String, u32)>> {
     let row_count: i32 = session.query_value(&format!("SELECT max(id) FROM {table}"))?;
-    let choose_id = format!(
-        "\\set id 1 + permute(random_zipfian(1, {row_count}, {ZIPF_EXPONENT}) - 1, {row_count}, 1)"
-    );
+    let choose_id = format_id_choice(row_count);
     let changes = match table {
         "places" => {
             "name = md5(name), tags = tags[2:] || tags[1], location = ST_Translate(location, 1e-6, 0)"

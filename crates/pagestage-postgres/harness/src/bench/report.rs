@@ -100,3 +100,22 @@ fn format_number(value: f64) -> String {
     };
     format!("{value:.decimal_count$}")
 }
+
+/// Returns the least of the `sorted` values that `percentile` percent of them do not exceed.
+pub(super) fn get_percentile<T: Copy>(sorted: &[T], percentile: usize) -> T {
+    sorted[(sorted.len() * percentile).div_ceil(100) - 1]
+}
+
+pub(super) fn sort_values(values: impl Iterator<Item = f64>) -> Vec<f64> {
+    let mut values: Vec<f64> = values.collect();
+    values.sort_by(f64::total_cmp);
+    values
+}
+
+pub(super) fn print_header(columns: &[&str]) {
+    println!(
+        "\n| {} |\n|{}",
+        columns.join(" | "),
+        "---|".repeat(columns.len())
+    );
+}

@@ -3,7 +3,6 @@
 //! Each machine runs the same steps for its own servers. They share only the start time, and the
 //! report combines their records.
 
-mod machine;
 mod report;
 
 use std::fs::{self, File};
@@ -13,9 +12,10 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use nix::sys::signal::{SigSet, Signal};
 use serde::{Deserialize, Serialize};
 
-use self::machine::MachineRecord;
+use super::machine::MachineRecord;
 use super::phases::{Timeline, rebuild_with_timeline};
 use super::{DatasetOptions, rebuild, run_on_all};
 use crate::dataset::{BuildMeasurement, IndexKind};
@@ -32,7 +32,7 @@ pub enum NightCommand {
     Load(LoadOptions),
     /// Start the servers, rebuild an index on each under traffic, check it, and write a record.
     Run(RunOptions),
-    /// Record the counters of a machine that has only store nodes.
+    /// Record the counters of a machine that has no server.
     Record(RecordOptions),
     /// Print where the time went, from the records of all machines.
     Report {
@@ -94,17 +94,20 @@ pub struct RunOptions {
 
 #[derive(clap::Args)]
 pub struct RecordOptions {
-    /// In Unix seconds.
+    /// In Unix seconds [default: at SIGTERM].
     #[arg(long, value_parser = parse_unix_time)]
-    end_time: SystemTime,
+    end_time: Option<SystemTime>,
+    /// A directory on the file system whose used space is recorded.
+    #[arg(long, default_value = ".")]
+    directory: PathBuf,
     #[arg(long)]
     output: PathBuf,
 }
 
 /// All measurements of one machine.
 #[derive(Serialize, Deserialize)]
-struct Record {
-    machine: MachineRecord,
+pub(super) struct Record {
+    pub machine: MachineRecord,
     servers: Vec<ServerRecord>,
 }
 
@@ -130,20 +133,9 @@ impl NightCommand {
                 run_on_all(databases, |&database| load_server(options, database)).map(drop)
             }
             Self::Run(options) => run_night(options),
-            Self::Record(options) => {
-                let output = create_output(&options.output)?;
-                let machine = MachineRecord::record_until(|| SystemTime::now() > options.end_time)?;
-                let servers = Vec::new();
-                Ok(serde_json::to_writer(output, &Record { machine, servers })?)
-            }
+            Self::Record(options) => record_machine(options),
             Self::Report { records } => {
-                let read_record = |path: &PathBuf| -> Result<Record> {
-                    let contents =
-                        fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
-                    serde_json::from_slice(&contents)
-                        .with_context(|| format!("cannot parse {path:?}"))
-                };
-                report::print_report(&run_on_all(records, read_record)?)
+                report::print_report(&run_on_all(records, |path| read_record(path))?)
             }
         }
     }
@@ -153,9 +145,34 @@ fn parse_unix_time(text: &str) -> Result<SystemTime> {
     Ok(SystemTime::UNIX_EPOCH + Duration::from_secs(text.parse()?))
 }
 
-fn create_output(path: &Path) -> Result<BufWriter<File>> {
+pub(super) fn create_output(path: &Path) -> Result<BufWriter<File>> {
     let file = File::create(path).with_context(|| format!("cannot create {path:?}"))?;
     Ok(BufWriter::new(file))
+}
+
+pub(super) fn write_record(mut output: BufWriter<File>, record: &impl Serialize) -> Result<()> {
+    serde_json::to_writer(&mut output, record)?;
+    Ok(output.flush()?)
+}
+
+pub(super) fn read_record<T: serde::de::DeserializeOwned>(path: &Path) -> Result<T> {
+    let contents = fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
+    serde_json::from_slice(&contents).with_context(|| format!("cannot parse {path:?}"))
+}
+
+fn record_machine(options: &RecordOptions) -> Result<()> {
+    let signals = SigSet::from(Signal::SIGTERM);
+    signals.thread_block()?;
+    let signal_waiter = std::thread::spawn(move || signals.wait());
+    let output = create_output(&options.output)?;
+    let machine = MachineRecord::record_until(&options.directory, || {
+        signal_waiter.is_finished()
+            || options
+                .end_time
+                .is_some_and(|time| SystemTime::now() > time)
+    })?;
+    let servers = Vec::new();
+    write_record(output, &Record { machine, servers })
 }
 
 fn sleep_until(time: SystemTime) {
@@ -179,7 +196,7 @@ impl ServerOptions {
 }
 
 /// Stops its server when it is dropped, so also after a failure.
-struct RunningServer(Server);
+pub(super) struct RunningServer(pub Server);
 
 impl Drop for RunningServer {
     fn drop(&mut self) {
@@ -213,7 +230,7 @@ fn load_server(options: &LoadOptions, database: u32) -> Result<()> {
 }
 
 fn run_night(options: &RunOptions) -> Result<()> {
-    let mut output = create_output(&options.output)?;
+    let output = create_output(&options.output)?;
     drop_privileges()?;
     let databases = &options.servers.databases;
     let servers = run_on_all(databases, |&database| {
@@ -241,7 +258,9 @@ fn run_night(options: &RunOptions) -> Result<()> {
 
     let is_finished = AtomicBool::new(false);
     let mut record = std::thread::scope(|scope| -> Result<Record> {
-        let recorder = scope.spawn(|| MachineRecord::record_until(|| is_finished.load(SeqCst)));
+        let recorder = scope.spawn(|| {
+            MachineRecord::record_until(&options.servers.directory, || is_finished.load(SeqCst))
+        });
         let servers = run_on_all(servers.iter().zip(databases), |(server, &database)| {
             measure_server(&server.0, database, options.index, start_time)
         });
@@ -256,8 +275,7 @@ fn run_night(options: &RunOptions) -> Result<()> {
         server.traffic = traffic;
     }
     // The checks can take longer than the night, and a record helps to explain their failure.
-    serde_json::to_writer(&mut output, &record)?;
-    output.flush()?;
+    write_record(output, &record)?;
 
     let checks = servers
         .iter()

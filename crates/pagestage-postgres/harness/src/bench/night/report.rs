@@ -6,11 +6,12 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 
-use super::machine::RATE_NAMES;
 use super::{CONTROL_INTERVAL, Record, ServerRecord};
 use crate::TrafficReport;
+use crate::bench::machine::RATE_NAMES;
 use crate::bench::phases::{Phase, get_duration};
 use crate::bench::rebuild::SCRIPTS;
+use crate::bench::report::{get_percentile, print_header, sort_values};
 
 /// The servers that finish after this percentile are the tail.
 const TAIL_PERCENTILE: usize = 90;
@@ -48,25 +49,6 @@ pub(super) fn print_report(records: &[Record]) -> Result<()> {
 
 fn get_seconds(interval: &Range<SystemTime>) -> f64 {
     get_duration(interval).as_secs_f64()
-}
-
-/// Returns the least of the `sorted` values that `percentile` percent of them do not exceed.
-fn get_percentile<T: Copy>(sorted: &[T], percentile: usize) -> T {
-    sorted[(sorted.len() * percentile).div_ceil(100) - 1]
-}
-
-fn sort_values(values: impl Iterator<Item = f64>) -> Vec<f64> {
-    let mut values: Vec<f64> = values.collect();
-    values.sort_by(f64::total_cmp);
-    values
-}
-
-fn print_header(columns: &[&str]) {
-    println!(
-        "\n| {} |\n|{}",
-        columns.join(" | "),
-        "---|".repeat(columns.len())
-    );
 }
 
 fn list_phases(servers: &[&ServerRecord]) -> BTreeSet<Phase> {

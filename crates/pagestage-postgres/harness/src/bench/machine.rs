@@ -1,10 +1,11 @@
-//! The kernel's counters of a machine's CPUs, network and disks over time.
+//! The kernel's counters of a machine's CPUs, network, disks and memory over time.
 
 use std::ops::Range;
+use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
-use procfs::{CurrentSI, KernelStats};
+use procfs::{Current, CurrentSI, KernelStats, Meminfo};
 use serde::{Deserialize, Serialize};
 
 use crate::bench::phases::get_duration;
@@ -26,19 +27,27 @@ pub(super) const RATE_NAMES: [&str; 8] = [
 
 pub(super) type Counters = [f64; RATE_NAMES.len()];
 
+/// The unit of each level.
+pub(super) const LEVEL_NAMES: [&str; 2] = ["MB of anonymous and shared memory", "MB on disk"];
+
+type Levels = [f64; LEVEL_NAMES.len()];
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct MachineRecord {
     pub core_count: usize,
-    samples: Vec<(SystemTime, Counters)>,
+    samples: Vec<(SystemTime, Counters, Levels)>,
 }
 
 impl MachineRecord {
-    /// Samples the counters until `is_finished` returns true.
-    pub fn record_until(is_finished: impl Fn() -> bool) -> Result<Self> {
-        let mut samples = vec![(SystemTime::now(), read_counters()?)];
+    /// Samples the counters until `is_finished` returns true. The disk's level is that of the file
+    /// system of `directory`.
+    pub fn record_until(directory: &Path, is_finished: impl Fn() -> bool) -> Result<Self> {
+        let read_sample =
+            || anyhow::Ok((SystemTime::now(), read_counters()?, read_levels(directory)?));
+        let mut samples = vec![read_sample()?];
         while !is_finished() {
             std::thread::sleep(SAMPLE_INTERVAL);
-            samples.push((SystemTime::now(), read_counters()?));
+            samples.push(read_sample()?);
         }
         Ok(Self {
             core_count: std::thread::available_parallelism()?.get(),
@@ -49,8 +58,8 @@ impl MachineRecord {
     /// Returns the mean rates between the samples that enclose `interval`, or until the last sample of a
     /// machine that stopped earlier.
     pub fn compute_rates(&self, interval: &Range<SystemTime>) -> Result<Counters> {
-        let first = (self.samples.iter()).rfind(|(time, _)| *time <= interval.start);
-        let last = (self.samples.iter()).find(|(time, _)| *time > interval.end);
+        let first = (self.samples.iter()).rfind(|(time, ..)| *time <= interval.start);
+        let last = (self.samples.iter()).find(|(time, ..)| *time > interval.end);
         let (first, last) = (first.zip(last.or(self.samples.last())))
             .with_context(|| format!("a machine's record starts after {interval:?}"))?;
         let seconds = get_duration(&(first.0..last.0)).as_secs_f64();
@@ -58,6 +67,25 @@ impl MachineRecord {
             (last.1[index] - first.1[index]) / seconds
         }))
     }
+
+    /// Returns the minimum and the maximum of each level within `interval`.
+    pub fn find_level_ranges(&self, interval: &Range<SystemTime>) -> [[f64; 2]; LEVEL_NAMES.len()] {
+        let samples = (self.samples.iter()).filter(|(time, ..)| interval.contains(time));
+        std::array::from_fn(|index| {
+            let values = samples.clone().map(|(.., levels)| levels[index]);
+            [f64::min, f64::max].map(|select| values.clone().fold(f64::NAN, select))
+        })
+    }
+}
+
+fn read_levels(directory: &Path) -> Result<Levels> {
+    let memory = Meminfo::current()?;
+    let disk = nix::sys::statvfs::statvfs(directory)
+        .with_context(|| format!("cannot examine {directory:?}"))?;
+    Ok([
+        (memory.anon_pages.unwrap_or(0) + memory.shmem.unwrap_or(0)) as f64 / 1e6,
+        ((disk.blocks() - disk.blocks_free()) * disk.fragment_size()) as f64 / 1e6,
+    ])
 }
 
 fn read_counters() -> Result<Counters> {
@@ -75,7 +103,7 @@ fn read_counters() -> Result<Counters> {
         .context("the machine has no network interface")?;
     let mut disks = procfs::diskstats()?;
     // Partitions and loop devices repeat the traffic of their disk.
-    disks.retain(|disk| std::path::Path::new(&format!("/sys/block/{}/device", disk.name)).exists());
+    disks.retain(|disk| Path::new(&format!("/sys/block/{}/device", disk.name)).exists());
     let sum_disks =
         |get_value: fn(&procfs::DiskStat) -> u64| disks.iter().map(get_value).sum::<u64>() as f64;
     Ok([
