@@ -24,10 +24,10 @@ pub(super) fn print_report(run: &RunRecord, machines: &[(String, MachineRecord)]
             .filter_map(|build| build.builder.as_ref()),
     );
     println!(
-        "The job rebuilt {rebuilt_count} of {} indexes ({}) in {seconds:.1} s: {:.3} million rows/s, {:.0} ns per row.",
+        "The job rebuilt {rebuilt_count} of {} indexes ({}) in {seconds:.1} s: {:.0} rows/s, {:.0} ns per row.",
         indexes.len(),
         run.job.outcome,
-        rebuilt_row_count / seconds / 1e6,
+        rebuilt_row_count / seconds,
         seconds / rebuilt_row_count * 1e9
     );
     println!(

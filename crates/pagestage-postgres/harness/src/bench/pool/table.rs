@@ -131,8 +131,8 @@ impl Table {
         let row_count: i64 = partitions.iter().map(Partition::count_rows).sum();
         let seconds = start_time.elapsed().as_secs_f64();
         println!(
-            "{step_name} {row_count} rows in {seconds:.1} s, {:.3} million rows/s",
-            row_count as f64 / seconds / 1e6
+            "{step_name} {row_count} rows in {seconds:.1} s, {:.0} rows/s",
+            row_count as f64 / seconds
         );
         Ok(results.into_iter().flatten().collect())
     }
