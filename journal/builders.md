@@ -75,6 +75,7 @@ And a setting that only the builder rejected had the SQLSTATE of a data exceptio
 - The query for the versions kept its catalog locks for the whole build. A rolled-back subtransaction released them, but also ended the statement's progress report. The query now has its own resource owner.
 - A standby does not accept connections while its primary's snapshot has overflowed subtransactions. The session logs its running transactions each second, and gives up after `builder_timeout`.
 - A builder whose disk hung kept its job for ever, because a thread sends the heartbeats. A timeout on the progress would also end a long sort, and the worker's CPU time grows while it polls. The builder therefore times a small synced write every 2 s.
+- The benchmark of a pool hung on its third run. Two sessions had chosen the only builder, and the loser's refused offer stayed at the leader, which counted it as a taken slot for as long as the loser waited for that slot. The tests had started their sessions one after another. The loser now assigns its build to a random key, which needs no new request.
 
 ## Measurements
 

@@ -213,6 +213,34 @@ fn location_decides_between_a_builder_a_wait_and_a_local_build() -> Result<()> {
 }
 
 #[test]
+fn session_that_loses_the_race_for_the_only_builder_gets_it_afterwards() -> Result<()> {
+    let (testbed, mut session, builder) = start_with_builder("")?;
+    session.run_statement("CREATE TABLE others AS TABLE items")?;
+    let rule = pagestage_fault::Rule::once(Action::Pause);
+    let choice =
+        (testbed.server.enable_faults()?).arm_point("postgres.job.builder_chosen", rule)?;
+    let loser = BackgroundScript::start(&testbed, CREATION)?;
+    choice.wait_for_hit(TIMEOUT)?;
+    let script = "CREATE INDEX CONCURRENTLY ON others (id)";
+    let (winner, pause) =
+        start_paused_job(&testbed, &builder, script, "postgres.job.pages_written")?;
+    drop(choice);
+    wait_for_row(
+        &mut session,
+        "pagestage_builds WHERE wait_reason = 'builder'",
+    )?;
+    drop(pause);
+    winner.join()?;
+    wait_for_row(
+        &mut session,
+        "pg_index WHERE indexrelid = 'items_name'::regclass AND indisvalid",
+    )?;
+    loser.join()?;
+    assert_eq!(builder.count_builds(&testbed.server.read_log()), 2);
+    check_index(&mut session)
+}
+
+#[test]
 fn partitions_are_built_on_several_builders_at_once() -> Result<()> {
     let (testbed, mut session, first) = start_with_builder("")?;
     let second = testbed.start_builder("second", &["--jobs", "2"])?;

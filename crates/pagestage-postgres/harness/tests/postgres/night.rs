@@ -50,7 +50,10 @@ fn rebuild_on_a_pool_is_reported_and_checked_on_a_standby() -> Result<()> {
         "run --directory primary --builder-slots 1 --rate 50 --warm-up-seconds 0 --control-seconds 1 \
          --output run.json",
     )?;
-    assert!(report.starts_with("The job rebuilt 2 of 2 indexes (complete)"), "{report}");
+    assert!(
+        report.starts_with("The job rebuilt 2 of 2 indexes (complete)"),
+        "{report}"
+    );
     assert_eq!(run_step("report run.json")?, report);
     let check = format!("check --directory standby {store}");
     assert!(run_step(&check)?.starts_with("checked 100000 rows"));
@@ -65,7 +68,9 @@ fn rebuild_on_a_pool_is_reported_and_checked_on_a_standby() -> Result<()> {
          UPDATE pg_index SET indisready = true {condition}"
     ))?;
     primary.stop()?;
-    let error = run_step(&check).expect_err("the index is incomplete").to_string();
+    let error = run_step(&check)
+        .expect_err("the index is incomplete")
+        .to_string();
     assert!(error.contains("is [49999, "), "{error}");
     Ok(())
 }

@@ -151,7 +151,11 @@ unsafe fn run_attempt(
                     return Ok(Some(Outcome::Published(result)));
                 }
                 Err(JobError::Primary(error)) => return Err(error),
-                Err(JobError::Busy) => selector.record_busy(builder.key),
+                Err(JobError::Busy) => {
+                    selector.record_busy(builder.key);
+                    assignment += 1;
+                    job::withdraw_offer(build, assignment)?;
+                }
                 Err(JobError::Builder(failure)) => {
                     break record_failure(selector, builder, &specification.index_name, failure);
                 }

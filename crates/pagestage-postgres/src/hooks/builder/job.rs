@@ -7,7 +7,7 @@ use pagestage_builder::{
     BuildResult, Command, Failure, JobSpecification, JobStatus, MAX_ROWS_PER_COMMAND, Reply,
     ReplyMessage, should_run_remote_round,
 };
-use pagestage_client::JobChannel;
+use pagestage_client::{JobChannel, generate_builder_key};
 use pagestage_proto::{
     BuildPhase, BuilderStatus, JobId, Manifest, StoreError, WaitReason, decode, encode,
 };
@@ -80,6 +80,7 @@ impl<'a> Job<'a> {
 
     /// Returns when the store has verified the index's pages, and the build only needs its commit.
     pub fn run(mut self, specification: &JobSpecification) -> Result<BuildResult, JobError> {
+        pagestage_fault::hit("postgres.job.builder_chosen");
         let command = Command::Build(specification.clone().into());
         let Reply::Built { result, snapshot } = self.run_command(command)? else {
             return Err(create_protocol_failure());
@@ -272,6 +273,25 @@ fn create_progress(builder: Option<String>) -> RemoteProgress {
         total_bytes: 0,
         published_bytes: 0,
         is_paused: false,
+    }
+}
+
+/// Replaces the offer that a builder has refused with an `assignment` to a key that no builder has.
+/// The leader counts each offer as a taken slot, so the refused one would block that builder (B6).
+pub fn withdraw_offer(build: &Build, assignment: u32) -> Result<()> {
+    let id = JobId {
+        build: build.id().generation,
+        assignment,
+    };
+    let mut channel = JobChannel::for_writer(build.id().database, id, generate_builder_key()?);
+    loop {
+        prepare_wait();
+        match node::get_manager()?.exchange_job_messages(&mut channel, Vec::new(), Duration::ZERO) {
+            Err(pagestage::Error::StoreUnavailable { .. }) => {}
+            // The next report of the progress fails with the cause.
+            Ok(_) | Err(pagestage::Error::Store(StoreError::BuildEnded(_))) => return Ok(()),
+            Err(error) => return Err(error.into()),
+        }
     }
 }
 
