@@ -106,3 +106,9 @@ A primary could request a checkpoint before a job, but an immediate one would co
 
 One seeded run ended in a deadlock, and its log is lost. The unpatched server reproduces one that fits: `REINDEX` locks the partitions in turn, and a writer has locked them in the other order.
 The run had relied on the writer being the victim, but a process checks only once. If a third transaction delays the cycle beyond that check, `REINDEX` fails. The run now repeats the statement after that deadlock, and after no other.
+
+## A pool on separate machines
+
+On one machine, the builders, the primary and the store share 32 cores and the kernel's cache, so a second builder adds no resource.
+**The question for separate machines:** does a pool of eight builders reach 80% of eight times one builder, and what limits it: the start of each job, the store's links, or the primary?
+The smallest cluster that answers it has one primary, eight builders, and enough store nodes for a table that keeps them busy for several jobs each.
