@@ -36,7 +36,7 @@ The scenario then passed 5 of 5 runs, with 39 to 64 MiB free. The follower no lo
 ## The seeded run
 
 `test_random_fills.py` fills a store of three nodes under load, and then restarts, kills, restores or promotes a server, or restarts store nodes. In the first run of 34 seeds with six moments each, 33 seeds passed.
-In the other, the full store ended the standby's reader lease while its promotion waited for the previous read lease, and the standby reset. A full store now keeps the leases for five minutes after a change of the writer.
+In the other, the full store ended the standby's reader lease while its promotion waited for the previous read lease, and the standby reset. A full store now keeps the leases for five minutes after a change of the writer. The same 34 seeds then passed, with 204 moments.
 
 A property test found that a disk without a free byte still gave grants if the reserve was zero.
 
