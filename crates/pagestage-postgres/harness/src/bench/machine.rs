@@ -78,6 +78,12 @@ impl MachineRecord {
     }
 }
 
+/// Returns the CPU time of a process and of its children that have exited.
+pub(super) fn get_cpu_seconds(stat: &procfs::process::Stat) -> f64 {
+    (stat.utime + stat.stime + (stat.cutime + stat.cstime) as u64) as f64
+        / procfs::ticks_per_second() as f64
+}
+
 fn read_levels(directory: &Path) -> Result<Levels> {
     let memory = Meminfo::current()?;
     let disk = nix::sys::statvfs::statvfs(directory)

@@ -63,7 +63,7 @@ pub struct BenchOptions {
     repeats: u32,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 struct DatasetOptions {
     /// Rows of the spatial table, and of the tables of `--operations load,scans`.
     #[arg(long, default_value_t = 2_000_000, value_parser = clap::value_parser!(u32).range(1000..))]

@@ -21,13 +21,32 @@ fn night_of_two_servers_is_checked_and_reported() -> Result<()> {
         "load {servers} --cluster cluster --places 500000 --setting shared_buffers=4MB"
     ))?;
     run_step(&format!("run {servers} --rate 20 --output night.json"))?;
-    let report = run_step("report night.json")?;
+    let report = run_step("report night.json --plot night.svg")?;
+    let plot = std::fs::read_to_string(testbed.directory.get_path().join("night.svg"))?;
+    assert!(plot.contains("commit p99 of each server"), "{plot}");
     assert!(report.starts_with("2 servers rebuilt"), "{report}");
     for row in [
         "on 1 million rows",
         "| build |",
         "| whole rebuild |",
         "| read, before |",
+    ] {
+        assert!(report.contains(row), "{row} is missing from:\n{report}");
+    }
+    Ok(())
+}
+
+#[test]
+fn series_of_nights_with_a_kill_is_checked_and_reported() -> Result<()> {
+    let arguments = "night series --servers 2 --bystanders 1 --store-nodes 3 --nights 2 --kill-nights 1 \
+                     --places 50000 --rate 20 --control-seconds 1 --pause-seconds 0";
+    let report =
+        run_command(create_command("pagestage-postgres-harness").args(arguments.split(' ')))?;
+    for row in [
+        "| 1, kill |",
+        "| 2 |",
+        "| Store: descriptors |",
+        "All 2 servers have",
     ] {
         assert!(report.contains(row), "{row} is missing from:\n{report}");
     }

@@ -3,7 +3,10 @@
 //! Each machine runs the same steps for its own servers. They share only the start time, and the
 //! report combines their records.
 
+mod plot;
 mod report;
+mod series;
+mod usage;
 
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
@@ -38,7 +41,13 @@ pub enum NightCommand {
     Report {
         #[arg(required = true)]
         records: Vec<PathBuf>,
+        /// Also write an SVG of each server's p99 and progress.
+        #[arg(long)]
+        plot: Option<PathBuf>,
     },
+    /// Run several nights on a temporary store on this machine, and report on the servers that do not
+    /// rebuild and on the use of disk, memory and descriptors.
+    Series(series::SeriesOptions),
 }
 
 #[derive(clap::Args)]
@@ -134,9 +143,11 @@ impl NightCommand {
             }
             Self::Run(options) => run_night(options),
             Self::Record(options) => record_machine(options),
-            Self::Report { records } => {
-                report::print_report(&run_on_all(records, |path| read_record(path))?)
-            }
+            Self::Report { records, plot } => report::print_report(
+                &run_on_all(records, |path| read_record(path))?,
+                plot.as_deref(),
+            ),
+            Self::Series(options) => series::run_series(options),
         }
     }
 }
@@ -236,18 +247,8 @@ fn run_night(options: &RunOptions) -> Result<()> {
     let servers = run_on_all(databases, |&database| {
         options.servers.start_server(database)
     })?;
-    let table = options.index.get_table();
-    let initial_update_counts = run_on_all(&servers, |server| {
-        rebuild::count_updates(&mut server.0.connect()?, table)
-    })?;
-    let loads = run_on_all(&servers, |server| {
-        let scripts = rebuild::create_scripts(&mut server.0.connect()?, table)?;
-        Pgbench::start_scripts(
-            &server.0,
-            Pgbench::CLIENT_COUNT,
-            Some(options.rate),
-            &scripts,
-        )
+    let mut loads = run_on_all(&servers, |server| {
+        Traffic::start(&server.0, options.index, options.rate)
     })?;
     let min_start_time = SystemTime::now() + CONTROL_INTERVAL;
     let start_time = options.start_time.unwrap_or(min_start_time);
@@ -271,27 +272,59 @@ fn run_night(options: &RunOptions) -> Result<()> {
             servers: servers?,
         })
     })?;
-    for (server, traffic) in (record.servers.iter_mut()).zip(run_on_all(loads, Pgbench::stop)?) {
+    for (server, traffic) in (record.servers.iter_mut()).zip(run_on_all(&mut loads, Traffic::stop)?)
+    {
         server.traffic = traffic;
     }
     // The checks can take longer than the night, and a record helps to explain their failure.
     write_record(output, &record)?;
 
-    let checks = servers
-        .iter()
-        .zip(&record.servers)
-        .zip(initial_update_counts);
-    run_on_all(checks, |((server, record), initial_update_count)| {
-        let update_count = record.traffic.select_script(1).count_transactions() as i64;
-        let expected_update_count = initial_update_count + update_count;
-        rebuild::check_results(
-            &mut server.0.connect()?,
-            options.index,
-            expected_update_count,
-        )
-        .with_context(|| format!("the check of database={} failed", record.database))
+    run_on_all(loads.iter().zip(&record.servers), |(load, record)| {
+        load.check_results(&record.traffic)
     })
     .map(drop)
+}
+
+/// The traffic of one server on the table of `index`.
+struct Traffic<'a> {
+    server: &'a Server,
+    index: IndexKind,
+    initial_update_count: i64,
+    pgbench: Option<Pgbench>,
+}
+
+impl<'a> Traffic<'a> {
+    fn start(server: &'a Server, index: IndexKind, rate: u32) -> Result<Self> {
+        let (mut session, table) = (server.connect()?, index.get_table());
+        let initial_update_count = rebuild::count_updates(&mut session, table)?;
+        let scripts = rebuild::create_scripts(&mut session, table)?;
+        let pgbench = Pgbench::start_scripts(server, Pgbench::CLIENT_COUNT, Some(rate), &scripts)?;
+        Ok(Self {
+            server,
+            index,
+            initial_update_count,
+            pgbench: Some(pgbench),
+        })
+    }
+
+    fn stop(&mut self) -> Result<TrafficReport> {
+        self.pgbench
+            .take()
+            .context("the traffic is stopped")?
+            .stop()
+    }
+
+    /// `report` is the result of [`Self::stop`].
+    fn check_results(&self, report: &TrafficReport) -> Result<()> {
+        let update_count = report.select_script(1).count_transactions() as i64;
+        let expected_update_count = self.initial_update_count + update_count;
+        rebuild::check_results(
+            &mut self.server.connect()?,
+            self.index,
+            expected_update_count,
+        )
+        .with_context(|| format!("the check of {:?} failed", self.server.get_directory()))
+    }
 }
 
 /// Rebuilds `index` at `start_time`. The record has no traffic yet.

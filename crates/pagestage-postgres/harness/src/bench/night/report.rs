@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 
+use super::plot::{ServerActivity, write_plot};
 use super::{CONTROL_INTERVAL, Record, ServerRecord};
 use crate::TrafficReport;
 use crate::bench::machine::RATE_NAMES;
@@ -18,7 +20,7 @@ const TAIL_PERCENTILE: usize = 90;
 /// A smaller share of the time is not listed.
 const MIN_WAIT_PERCENT: f64 = 0.5;
 
-pub(super) fn print_report(records: &[Record]) -> Result<()> {
+pub(super) fn print_report(records: &[Record], plot_path: Option<&Path>) -> Result<()> {
     let mut servers: Vec<_> = records.iter().flat_map(|record| &record.servers).collect();
     servers.sort_by_key(|server| server.build.interval.end);
     let start_time = (servers
@@ -44,7 +46,12 @@ pub(super) fn print_report(records: &[Record]) -> Result<()> {
     print_machines(records, &body)?;
     print_latencies(&servers, &night);
     print_tail(&servers);
-    Ok(())
+    let activities = Vec::from_iter(servers.iter().map(|server| ServerActivity {
+        traffic: &server.traffic,
+        spans: server.timeline.0.iter().collect(),
+    }));
+    let interval = night.start - CONTROL_INTERVAL..night.end;
+    plot_path.map_or(Ok(()), |path| write_plot(path, &activities, &interval))
 }
 
 fn get_seconds(interval: &Range<SystemTime>) -> f64 {

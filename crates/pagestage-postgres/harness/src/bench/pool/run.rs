@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::RunOptions;
 use super::table::Table;
-use crate::bench::machine::MachineRecord;
+use crate::bench::machine::{MachineRecord, get_cpu_seconds};
 use crate::bench::rebuild::format_id_choice;
 use crate::{Pgbench, Server, Session, TrafficReport, retry_until_ok};
 
@@ -250,8 +250,7 @@ struct CpuClock<'a> {
 impl CpuClock<'_> {
     /// Returns the value for [`Interval::cpu_seconds`] since the server's start.
     fn read_seconds(&self) -> Result<[f64; 2]> {
-        let mut ticks = [0; 2];
-        // The postmaster's counters include its children that have exited.
+        let mut seconds = [0.0; 2];
         for pid in self
             .server
             .list_children()?
@@ -261,11 +260,11 @@ impl CpuClock<'_> {
             if pid as i32 != self.monitor_pid
                 && let Ok(stat) = Process::new(pid as i32).and_then(|process| process.stat())
             {
-                ticks[usize::from(!self.traffic_pids.contains(&stat.pid))] +=
-                    stat.utime + stat.stime + (stat.cutime + stat.cstime) as u64;
+                seconds[usize::from(!self.traffic_pids.contains(&stat.pid))] +=
+                    get_cpu_seconds(&stat);
             }
         }
-        Ok(ticks.map(|count| count as f64 / procfs::ticks_per_second() as f64))
+        Ok(seconds)
     }
 
     fn measure_interval<T>(&self, step: impl FnOnce() -> Result<T>) -> Result<(Interval, T)> {
