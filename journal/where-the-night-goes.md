@@ -137,3 +137,19 @@ A second night rebuilt an HNSW index of 100,000 vectors (89 MB, on a table of 64
 The command had not ended 170 s after the start, when its time limit stopped it, so there is no record. On the four servers that I inspected no rebuild was running any more and
 the load average was 3.5 to 6.2 on 4 cores, with pgbench still connected until the stop. Either the traffic had a backlog or the checks were slow; I did not find out which.
 Repeat it at a lower rate, and with the record written before the checks.
+
+## Costs per row on a builder
+
+`postgres/run-bench pool load` loaded 10 million points in two partitions (683 MB; GiST 315 MB) on three store nodes with TLS. One builder with two processes rebuilt both indexes three times.
+A scan alone was a B-tree with the predicate `id < 0`. The CPU times are from `/proc`, on a machine with a load average of 250 to 500; the idle store used 0.055 cores.
+
+| CPU seconds | Rebuild | Scan alone |
+|---|---|---|
+| Builder | 8.45, 8.62, 8.63 | 3.09, 3.20, 3.11 |
+| Store, with its idle time | 2.20, 2.25, 2.25 | 0.97, 0.96, 0.98 |
+
+Dropping each relation freed 201 MB of extents for the GiST index, 18 MB for the B-tree on the IDs, and 479 MB for the table. [The manual](../docs/guide/capacity.md) multiplies these.
+The builder's 860 ns per row are 2.4 times those of [a quiet machine with a local table](parallel-gist-builds.md#the-roofline). I did not separate the machine's load from the decoding, TLS and the overlay.
+
+The benchmark's rows have only an ID, a counter and a point, so that 2 billion fit small disks: 70 bytes per row in all copies. While they load, the three log replicas also hold the images
+that are not yet rewritten. `COPY FREEZE` writes 47 bytes of WAL per row and each page once. The GiST check is a plain index scan, because a bitmap scan would merge a duplicate entry.
