@@ -180,10 +180,9 @@ impl IndexKind {
         Ok(duration)
     }
 
-    /// Compares an exact index with sequential scans, for a narrow and a wide predicate. Returns
-    /// the number of rows compared.
-    pub fn compare_with_table(self, session: &mut Session) -> Result<usize> {
-        let predicates = match self {
+    /// Returns a narrow and a wide predicate for an exact index.
+    fn list_predicates(self) -> [&'static str; 2] {
+        match self {
             Self::Btree => ["name BETWEEN '7a' AND '7b'", "name > ''"],
             Self::Gin => [
                 "tags @> '{3}'",
@@ -193,9 +192,34 @@ impl IndexKind {
                 "location && ST_MakeEnvelope(-1, 79, 0, 80)",
                 "location && ST_MakeEnvelope(-360, -360, 360, 360)",
             ],
-        };
+        }
+    }
+
+    /// Like [`Self::compare_with_table`], but transfers only a count and a sum of the rows' hashes.
+    pub fn compare_checksums(self, session: &mut Session) -> Result<()> {
+        session.run_script("SET work_mem = '1GB'")?;
+        for predicate in self.list_predicates() {
+            let query = format!(
+                "SELECT count(*) || ' rows with the checksum ' || sum(hashint4extended(id, 0))
+                 FROM places WHERE {predicate}"
+            );
+            // A bitmap scan reads each table page once. Without a row, the null fails to convert.
+            session.run_statement("SET enable_indexscan = off")?;
+            let actual: Vec<String> = session.query_with_index(self.get_name(), &query)?;
+            let expected: Vec<String> = session.query_without_index(&query)?;
+            ensure!(
+                actual == expected,
+                "{self:?} returns {actual:?} for {predicate}, expected {expected:?}"
+            );
+        }
+        session.run_statement("RESET work_mem")
+    }
+
+    /// Compares an exact index with sequential scans, for a narrow and a wide predicate. Returns
+    /// the number of rows compared.
+    pub fn compare_with_table(self, session: &mut Session) -> Result<usize> {
         let mut total_row_count = 0;
-        for predicate in predicates {
+        for predicate in self.list_predicates() {
             let row_count =
                 session.compare_scans(self.get_name(), &format!("places WHERE {predicate}"))?;
             ensure!(row_count > 0, "no row satisfies {predicate}");

@@ -160,7 +160,7 @@ pub(super) fn check_results(
         "{table} has {update_count} updates, expected {expected_update_count}"
     );
     if !index.is_approximate() {
-        return index.compare_with_table(session).map(drop);
+        return index.compare_checksums(session);
     }
     let queries = dataset::prepare_neighbor_queries(session)?;
     let recall = index.measure_recall(session, &queries)?;

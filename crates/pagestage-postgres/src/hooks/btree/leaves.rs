@@ -16,6 +16,9 @@ use super::tuple::{Tuple, WORD_SIZE, get_first, iterate_tuples};
 /// The limit of the server's `_bt_load`.
 const MAX_POSTING_TUPLE_SIZE: usize = PAGE_SIZE / 10 / WORD_SIZE * WORD_SIZE - ITEM_ID_SIZE;
 
+/// Passing this many words to a sort takes about as long as scanning a row.
+const WORDS_PER_ROW_STEP: usize = 8;
+
 /// Returns the block of the last leaf of `task` (G9).
 pub fn locate_last_leaf(task: usize) -> u32 {
     METAPAGE_BLOCK + 1 + task as u32
@@ -99,8 +102,8 @@ impl LeafWriter {
             while let Some(words) =
                 read_chunk(&mut output.files, participant, &mut chain, &mut self.chunk)
             {
+                server::check_interrupts(words.len() / WORDS_PER_ROW_STEP);
                 for tuple in iterate_tuples(words) {
-                    server::check_interrupts(1);
                     match tuple.is_dead() {
                         false => {
                             live_sort.add_tuple(output, tuple, uniqueness, memory_bytes * 3 / 4)

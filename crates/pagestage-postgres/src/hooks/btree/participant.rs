@@ -20,6 +20,8 @@ use crate::hooks::parallel_build::{
 
 /// `PROGRESS_BTREE_PHASE_LEAF_LOAD`.
 const LOAD_SUBPHASE: u64 = 5;
+/// A thread-local variable of a shared library is too slow for each row.
+const ROWS_PER_YIELD_CHECK: usize = 32;
 
 pub struct Participant<'a> {
     shared: &'a SharedBuild,
@@ -181,6 +183,8 @@ unsafe extern "C-unwind" fn add_row(
         (participant.buckets).add_tuple(&mut participant.output.files, bucket, tuple);
         participant.report.counts.entry_count += 1;
         server::pfree(pointer.cast());
-        scheduling::yield_if_due(1);
+        if (participant.report.counts.entry_count).is_multiple_of(ROWS_PER_YIELD_CHECK as u64) {
+            scheduling::yield_if_due(ROWS_PER_YIELD_CHECK);
+        }
     });
 }
