@@ -35,3 +35,50 @@ One otherwise idle 32-core VM ran the server and the store, without link-time op
 | Staged, by key ranges | 3.25, 1.50 | 0.29, 0.26 | 1.89, 0.33 | 1.02, 0.85 | |
 
 The first run of both servers wrote its pages slowly, as the first GiST build on such a VM did. Memory that the VM touches for the first time is the likely cause, which was not checked.
+
+## The roofline
+
+A profile of a build on a loaded machine had about 1.3 us of CPU time per row in all processes together. The sort's comparisons were its largest item, at 11%.
+Forming each tuple twice, for its bucket and for the sort, and abbreviating its key twice, took about a quarter. Passing formed tuples to `tuplesort_puttuple_common` would save a part of that, but depends on the sort's private memory accounting. Not built.
+
+The scan and the pages now take less time than the publish. Its roofline on this VM is the one disk that all three store nodes share: three copies of 155 MB take 0.17 to 0.29 s at 1.6 to 2.7 GB/s, and the publish took 0.68 to 1.02 s.
+
+## Why a small publish is slow
+
+An IVFFlat index of 164 MB took 0.7 to 0.9 s to publish, which makes its rebuild slower than the unpatched server's. My guess was the [disk's window](isolation.md) of one write of 256 KiB, because 510 such writes of 1.4 ms would explain all of it.
+**That guess was wrong.** A store node recorded the time from its first extent write to its last, and the time inside those writes, with each variant below. Each value is one build.
+
+| Variant | First to last write, s | Inside the writes, s |
+|---|---|---|
+| The default | 0.40 | 0.18 |
+| `fallocate` before each extent | 0.34 | 0.17 |
+| One extent keeps the window until its end | 0.50, 0.46 | 0.19, 0.18 |
+| Both | 0.30, 0.38 | 0.16, 0.18 |
+| Writes of 1 MiB, keeping the window | 0.35, 0.37 | 0.09, 0.09 |
+| No traffic, and so no window, with `fallocate` | 0.32 | 0.07 |
+
+No variant gains more than the runs differ, so none was kept. The upload is only half of the publish. A B-tree's publish exceeds its upload by 0.1 s, and that of IVFFlat by about 0.4 s.
+The difference is probably the flush: pgvector leaves up to `shared_buffers` of dirty pages, which the backend writes one by one before the upload can begin. The unpatched server leaves those to its next checkpoint. The flush was not timed by itself.
+
+| Option | Result |
+|---|---|
+| Overlapped mode | The publish took 0.63 and 0.97 s. It cannot upload pages that are still in shared buffers. |
+| Flush runs of blocks with one call | 128 MB took 0.06 to 0.08 s of CPU time page by page, and 0.033 s in runs of 32, on another machine. That is too little. Not built. |
+| Upload while the flush runs | It could hide the flush. It needs to know which extents still have dirty buffers, or else their pages go through the log afterwards. Not built. |
+
+A profile without link-time optimization, in an incremental build, showed `memmove` as 40% of the upload's CPU time for vectors: the codec's copies of four bytes were not inlined. Measure the codec only as it is shipped.
+
+## Query latency
+
+The read p99 during a parallel GiST build was 3.4 ms, against 0.57 ms during the unpatched server's. A p99 over 0.5 s has four or five slower reads, and one over 9 s has 80, so one short stall decides only the first.
+The benchmark now also reports the worst second and the count of slow requests. In the runs above:
+
+| | Read p99, ms | In the worst second | Reads over 2 ms |
+|---|---|---|---|
+| B-tree, unpatched | 0.79, 0.73 | 2.5, 1.3 | 21, 15 |
+| B-tree by key ranges | 4.3, 1.2 | 5.7, 1.5 | 134, 9 |
+| GiST on 4 million points, unpatched | 0.63 | 0.76 | 3 |
+| Parallel GiST | 4.9 | 4.9 | 16 |
+
+I expected the slow reads at the end, where every client plans again. They are at the start, on both servers. In the GiST build, 12 of them fell into the 22 ms in which the workers start.
+A worker loads its libraries before it can yield, which may be the cause. That was not confirmed, and nothing was changed.
