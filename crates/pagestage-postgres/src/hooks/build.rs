@@ -85,7 +85,7 @@ unsafe extern "C-unwind" fn build_index(
     // SAFETY: the arguments are those of `ambuild`, which every index access method has.
     unsafe {
         let run_build = PREVIOUS_BUILD_HOOK
-            .or_else(|| super::parallel_build::select_build_function(table, index, info))
+            .or_else(|| super::build_function::select_build_function(table, index, info))
             .unwrap_unchecked();
         let build_pages = || {
             let result = run_build(table, index, info);

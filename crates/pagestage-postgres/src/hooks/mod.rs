@@ -4,6 +4,7 @@ mod abort_watch;
 mod btree;
 pub mod build;
 mod build_admission;
+mod build_function;
 pub mod builder;
 pub mod catch_up;
 pub mod commit_wait;

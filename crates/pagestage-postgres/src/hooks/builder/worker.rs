@@ -20,8 +20,8 @@ use pgrx::prelude::*;
 use super::link::{Link, begin_progress_reports, record_build_start, send_output};
 use super::{replay, session_settings, versions};
 use crate::error::{Error, OrRaise, Result};
+use crate::hooks::build_function;
 use crate::hooks::catch_up::remote::{RowInserter, convert_snapshot};
-use crate::hooks::parallel_build;
 use crate::shared::participant::BuilderGuard;
 use crate::shared::{node, read_only, relation, settings};
 
@@ -161,7 +161,7 @@ unsafe fn build_index(job: &JobSpecification) -> Reply {
             (transaction, info)
         });
         let (table, index) = (transaction.table, transaction.index);
-        let run_build = parallel_build::select_build_function(table, index, info);
+        let run_build = build_function::select_build_function(table, index, info);
         let result = *run_build.unwrap_unchecked()(table, index, info);
         run_guarded(|| {
             pagestage_fault::hit("postgres.job.pages_written");

@@ -10,8 +10,6 @@ use std::ffi::c_void;
 use pgrx::pg_sys::ForkNumber::MAIN_FORKNUM;
 use pgrx::pg_sys::{self, IndexBuildResult, IndexInfo, Relation, TableScanDesc};
 
-use super::{btree, gist};
-
 const MIN_PARTICIPANT_MEMORY_BYTES: usize = 8 << 20;
 
 pub enum ScanRange {
@@ -25,24 +23,6 @@ pub enum ScanRange {
 pub struct ScanCounts {
     pub live_row_count: f64,
     pub entry_count: u64,
-}
-
-/// Returns the extension's replacement for the `ambuild` of `index`, or else the access method's.
-///
-/// # Safety
-///
-/// The arguments must be those of `ambuild`.
-pub unsafe fn select_build_function(
-    table: Relation,
-    index: Relation,
-    info: *mut IndexInfo,
-) -> pg_sys::ambuild_function {
-    // SAFETY: the caller's guarantee.
-    unsafe {
-        gist::select_build_function(table, index)
-            .or_else(|| btree::select_build_function(table, index, info))
-            .or((*(*index).rd_indam).ambuild)
-    }
 }
 
 /// # Safety
