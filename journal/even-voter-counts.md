@@ -67,3 +67,5 @@ That rule matters only for two processes with one node id, which the simulator l
 - A dead node plus a backup from a fork that was later abandoned still needs an override (one of 50,000 schedules). Returning to an earlier history without a leader could revive a lost one, so the last phase leaves such backups out.
 - A delayed answer with an override forked a group that had had a leader since.
 - A crash between the first two writes of a start stored the replayed index with the old configuration, and the next replay skipped a change of the members. Earlier releases have that bug. It showed only now, because `raft` refuses to leave a joint configuration that it has not entered.
+
+The committed version then ran 116,055 schedules without a violation: 1.3 billion events, 6.3 million faults and 39,130 second failures. A million schedules have not been run. With real processes, `fault run --extra-voters --seeds 0..30` passed, with 135 second failures.
