@@ -69,3 +69,5 @@ That rule matters only for two processes with one node id, which the simulator l
 - A crash between the first two writes of a start stored the replayed index with the old configuration, and the next replay skipped a change of the members. Earlier releases have that bug. It showed only now, because `raft` refuses to leave a joint configuration that it has not entered.
 
 The committed version then ran 116,055 schedules without a violation: 1.3 billion events, 6.3 million faults and 39,130 second failures. A million schedules have not been run. With real processes, `fault run --extra-voters --seeds 0..30` passed, with 135 second failures.
+
+A disk that is lost between an override and the first commit of its history still needs another override. The test of the node that missed an override first emptied a disk as soon as the nodes were ready, and stalled in 4 of 12 concurrent runs. It now waits for that commit, and passed 36 of 36.

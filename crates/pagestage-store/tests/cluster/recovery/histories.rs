@@ -570,6 +570,18 @@ fn a_node_that_missed_an_override_helps_after_the_loss_of_a_disk() {
     (1..3).for_each(|node| cluster.stop_node(node));
     cluster.start_node(1);
     recover_with_overrides(&cluster, &[0, 1]);
+    // A node is ready once it knows a leader. Node 2 joins only a history that has committed an entry.
+    wait_until(|| {
+        let replicas = cluster.get_node(0).get_status().replicas;
+        let mut client = create_client(&cluster);
+        client.get_latest_lsn(DATABASE).unwrap();
+        client.fetch_current_cluster_map().unwrap();
+        let has_committed = (replicas
+            .iter()
+            .zip(cluster.get_node(1).get_status().replicas))
+        .all(|(replica, other)| replica.commit_index >= other.last_index);
+        has_committed.then_some(()).ok_or(replicas)
+    });
     restart_with_empty_disks(&mut cluster, &[1]);
     cluster.start_node(2);
     assert_relations(&cluster, DATABASE, &[0, 1, 2], &[KEPT_NUMBERS]);
