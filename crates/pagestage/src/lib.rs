@@ -72,6 +72,7 @@ pub use manager::{
     ReadOnlyStatistics, Replayer, RetainedFiles, StorageManager, StoredRelation,
 };
 pub use node::{compute_memory_size, initialize_memory};
+pub use page_cache::CachedBlock;
 pub use pagestage_client::ClientConfig;
 pub use pagestage_client::bulk::UploadConfig;
 pub use pagestage_proto::{

@@ -16,7 +16,7 @@ use crate::error::{Error, OrRaise, Result};
 use crate::hooks::build_admission::{self, AdmittedBuild};
 use crate::hooks::builder::dispatch;
 use crate::hooks::catch_up::{self, Stage};
-use crate::hooks::{abort_watch, service};
+use crate::hooks::{abort_watch, service, warming};
 use crate::shared::build_table::SlotGuard;
 use crate::shared::interrupt::{BuildEvent, WaitEvent};
 use crate::shared::participant::{BuilderGuard, is_participant};
@@ -287,6 +287,8 @@ pub(super) unsafe extern "C-unwind" fn finish_build(staged: *mut StagedBuild, in
     // SAFETY: `staged` is from `begin_build`. It is freed here on success, and by the resource
     // owner after an error. `index` is open, or null if no buffer has its pages.
     let report = unsafe {
+        let warming = (index.as_mut())
+            .and_then(|index| warming::plan_adoption(index, (*staged).get_build()).or_raise());
         let event_number = BuildEvent::Publish.get_number();
         let build = (*staged).take_build().expect("a build finishes once");
         let mut event = Some(WaitEvent::report(event_number));
@@ -298,19 +300,24 @@ pub(super) unsafe extern "C-unwind" fn finish_build(staged: *mut StagedBuild, in
             }
             Ok(())
         };
-        let result = match !index.is_null() && catch_up::has_log((*index).rd_id) {
-            true => (build.finish_and_retain(flush_buffers)).map(|(report, files)| {
-                catch_up::retain_files((*index).rd_id, files);
-                report
-            }),
-            false => build.finish(flush_buffers),
+        let has_log = !index.is_null() && catch_up::has_log((*index).rd_id);
+        let result = match has_log || warming.is_some() {
+            true => (build.finish_and_retain(flush_buffers))
+                .map(|(report, files)| (report, Some(files))),
+            false => build.finish(flush_buffers).map(|report| (report, None)),
         };
-        let report = result.map_err(explain_finish_error).or_raise();
+        let (report, files) = result.map_err(explain_finish_error).or_raise();
         pg_sys::ResourceOwnerForget((*staged).owner, staged.into(), &RESOURCE_KIND.0);
         drop(Box::from_raw(staged));
+        log_publication(&report).or_raise();
+        if let Some(warming) = warming {
+            warming::warm_index(index, report.relation, warming).or_raise();
+        }
+        if let Some(files) = files.filter(|_| has_log) {
+            catch_up::retain_files((*index).rd_id, files);
+        }
         report
     };
-    log_publication(&report).or_raise();
     debug1!(
         "pagestage: build {} published {} pages in {:?}",
         report.build_id,

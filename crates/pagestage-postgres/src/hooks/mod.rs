@@ -19,3 +19,4 @@ pub mod shared_memory;
 pub mod smgr;
 pub mod statement_space;
 pub mod views;
+mod warming;

@@ -187,7 +187,9 @@ fn reserve_descriptors(node: &Node) {
 #[pg_guard]
 pub unsafe extern "C-unwind" fn detach_manager() {
     read_only::detach_node();
-    MANAGER.take();
+    if let Some(manager) = MANAGER.take() {
+        manager.cancel_cache_handover();
+    }
 }
 
 pub fn wait_for_phase(phase: Phase) -> Result<()> {

@@ -132,8 +132,25 @@ pub unsafe fn count_table_blocks(table: pg_sys::Relation) -> u64 {
 /// Yields the dirty shared buffers of the store's tablespace. It takes no lock, so a tag can be
 /// stale or inconsistent.
 pub fn iterate_dirty_buffers() -> impl Iterator<Item = (pg_sys::Buffer, pg_sys::BufferTag)> {
+    iterate_buffers(|state| state & pg_sys::BM_DIRTY != 0)
+}
+
+/// Yields the main fork's blocks whose shared buffers have been used repeatedly, without a lock.
+pub fn iterate_reused_blocks(number: RelationNumber) -> impl Iterator<Item = u32> {
+    let locator = get_locator(number);
+    let is_reused = |state| state & pg_sys::BUF_USAGECOUNT_MASK > pg_sys::BUF_USAGECOUNT_ONE;
+    iterate_buffers(is_reused).filter_map(move |(_, tag)| {
+        let is_main_fork = tag.forkNum == pg_sys::ForkNumber::MAIN_FORKNUM;
+        (is_main_fork && (tag.dbOid, tag.relNumber) == (locator.dbOid, locator.relNumber))
+            .then_some(tag.blockNum)
+    })
+}
+
+fn iterate_buffers(
+    is_selected: impl Fn(u32) -> bool,
+) -> impl Iterator<Item = (pg_sys::Buffer, pg_sys::BufferTag)> {
     // SAFETY: the number of buffers is fixed at server start.
-    (0..unsafe { pg_sys::NBuffers }).filter_map(|index| {
+    (0..unsafe { pg_sys::NBuffers }).filter_map(move |index| {
         // SAFETY: the index is valid.
         let (tag, state) = unsafe {
             let descriptor = &raw const (*pg_sys::BufferDescriptors.add(index as usize)).bufferdesc;
@@ -142,7 +159,7 @@ pub fn iterate_dirty_buffers() -> impl Iterator<Item = (pg_sys::Buffer, pg_sys::
                 (&raw const (*descriptor).state.value).read_volatile(),
             )
         };
-        (state & pg_sys::BM_DIRTY != 0 && node::get_node().owns_tablespace(tag.spcOid))
+        (is_selected(state) && node::get_node().owns_tablespace(tag.spcOid))
             .then_some((index + 1, tag))
     })
 }

@@ -11,6 +11,7 @@ mod remote;
 mod remote_build;
 mod retained;
 mod space;
+mod warming;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -76,7 +77,6 @@ struct Attachment {
     /// The builds of which this attachment is the builder or a worker.
     joined_builds: Mutex<Vec<RelationId>>,
     can_read_builds: AtomicBool,
-    is_maintenance: AtomicBool,
     interrupt: InterruptCheck,
     /// Set by [`ReadOnlyNode::attach`]. After a promotion, it has pages that the store lacks.
     read_only_memory: OnceLock<Arc<ReadOnlyMemory>>,
@@ -124,7 +124,6 @@ impl StorageManager {
             mailbox_lock: Mutex::default(),
             joined_builds: Mutex::default(),
             can_read_builds: AtomicBool::new(false),
-            is_maintenance: AtomicBool::new(false),
             interrupt,
             read_only_memory: OnceLock::new(),
             node,

@@ -15,15 +15,16 @@ impl StorageManager {
     }
 
     /// Sets whether this attachment does maintenance that no query waits for, such as a vacuum. Its
-    /// reads from the store are then background work, as those of a builder always are.
+    /// reads from the store are then background work, as those of a builder always are, and they
+    /// displace nothing from the page cache (L7).
     pub fn set_maintenance(&self, is_maintenance: bool) {
-        self.inner.is_maintenance.store(is_maintenance, Relaxed);
+        (self.inner.page_cache.is_maintenance).store(is_maintenance, Relaxed);
     }
 }
 
 impl Attachment {
     pub(super) fn is_background(&self) -> bool {
-        self.is_maintenance.load(Relaxed) || !self.joined_builds.lock().is_empty()
+        self.page_cache.is_maintenance.load(Relaxed) || !self.joined_builds.lock().is_empty()
     }
 
     /// Counts a request to the store as foreground load, unless it is background work.

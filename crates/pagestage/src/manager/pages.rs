@@ -154,18 +154,31 @@ impl Attachment {
             return Ok(());
         };
         let pages = &mut pages[(missing.start - first_block) as usize..][..missing.len()];
-        let (ForkId { relation, fork }, first_block) = (id, BlockNumber(missing.start));
+        let first_block = BlockNumber(missing.start);
         // L2: the size and the LSN bound are read after this, so they cover every write and
         // truncation that does not void the fill.
         let fill = self.node.page_cache.begin_fill(id, missing);
+        self.read_past_cache(id, first_block, pages)?;
+        if let Some(fill) = fill.filter(|_| !self.is_oversized_scan(id)) {
+            self.page_cache.complete_fill(&fill, pages);
+        }
+        Ok(())
+    }
+
+    /// Reads permanent pages from the retained files or the store.
+    #[inline]
+    pub(super) fn read_past_cache(
+        &self,
+        id: ForkId,
+        first_block: BlockNumber,
+        pages: &mut [&mut Page],
+    ) -> Result<()> {
+        let ForkId { relation, fork } = id;
         let min_lsn =
             self.route_read(relation, fork, first_block, pages.len(), |_, _, _| Ok(()))?;
         let min_lsn = min_lsn.expect("a permanent relation is never staged again");
         if !self.read_retained(id, first_block, pages)? {
             self.read_permanent(relation, fork, first_block, min_lsn, pages)?;
-        }
-        if let Some(fill) = fill {
-            self.page_cache.complete_fill(&fill, pages);
         }
         Ok(())
     }

@@ -4,8 +4,8 @@
 //! miss, so a scan of more than the cache holds evicts nothing and writes nothing.
 
 use std::ops::Range;
-use std::sync::atomic::AtomicU16;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use pagestage_shmem::{Layout, Region, Shared};
 
@@ -14,12 +14,16 @@ use super::{ForkId, PageCache};
 
 /// Where the pages of a fill come from.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Origin {
+pub(crate) enum Origin {
     Miss,
+    /// L7: a miss of maintenance, which takes only free space and is not remembered.
+    Maintenance,
     /// L3: a miss of these pages would wait for the log.
     Write,
     /// Warming, or a miss that was admitted when it was queued.
     Background,
+    /// L8: the successor of a protected page.
+    Handover,
 }
 
 /// The decision about the pages of one chunk.
@@ -32,10 +36,16 @@ pub(super) enum Admission {
     Protected,
 }
 
-/// Fingerprints of recently refused pages, in a direct-mapped table.
+/// The resolution of an entry's age, in parts of the time for which it counts.
+const TICKS_PER_WINDOW: u64 = 16;
+
+/// Recently refused pages, in a direct-mapped table. Time is measured in misses, and an entry counts
+/// for as many misses as the table has entries.
 #[derive(Clone)]
 pub(super) struct MissHistory {
-    fingerprints: Shared<[AtomicU16]>,
+    /// A nonzero fingerprint in the high half, and the tick of the miss in the low half.
+    entries: Shared<[AtomicU32]>,
+    miss_count: Shared<AtomicU64>,
 }
 
 impl MissHistory {
@@ -43,24 +53,46 @@ impl MissHistory {
         layout: &mut Layout,
         max_pages: u64,
     ) -> impl FnOnce(&Region) -> Self + use<> {
-        let fingerprints = layout.add_slice(max_pages.max(1) as usize);
+        let (entries, miss_count) = (layout.add_slice(max_pages.max(1) as usize), layout.add());
         move |region| Self {
-            fingerprints: region.view(fingerprints),
+            entries: region.view(entries),
+            miss_count: region.view(miss_count),
         }
     }
 
-    /// Records a miss of `blocks`, and returns whether most of them have missed recently. Consecutive
-    /// blocks have consecutive entries, so a scan of a larger fork overwrites its own fingerprints.
+    /// Records a miss of `blocks`, and returns whether most of them have missed recently. A recent
+    /// entry is not replaced, or two pages that share it and alternate would never be admitted.
     fn record_miss(&self, fork: ForkId, blocks: Range<u32>, limit_pages: u64) -> bool {
         // Rounded, so that the entries keep their positions while the limit follows the free space.
-        let entry_count = (1 << limit_pages.max(1).ilog2()).min(self.fingerprints.len() as u64);
-        let has_missed = |block: &u32| {
-            let position = (fork.compute_hash() >> 1) + u64::from(*block);
-            let fingerprint = (position / entry_count % u64::from(u16::MAX)) as u16 + 1;
-            self.fingerprints[(position % entry_count) as usize].swap(fingerprint, Relaxed)
-                == fingerprint
+        let entry_count = (1 << limit_pages.max(1).ilog2()).min(self.entries.len() as u64);
+        let tick_length = entry_count.div_ceil(TICKS_PER_WINDOW);
+        let tick = (self.miss_count.fetch_add(blocks.len() as u64, Relaxed) / tick_length) as u16;
+        let locate_entry = |block: u32| {
+            let position = (fork.compute_hash() >> 1) + u64::from(block);
+            let fingerprint = (position / entry_count % u64::from(u16::MAX)) as u32 + 1;
+            (
+                &self.entries[(position % entry_count) as usize],
+                fingerprint,
+            )
         };
-        2 * blocks.clone().filter(has_missed).count() > blocks.len()
+        let has_missed = |block: &u32| {
+            let (entry, fingerprint) = locate_entry(*block);
+            let bits = entry.load(Relaxed);
+            let age = u64::from(tick.wrapping_sub(bits as u16));
+            let is_recent = bits != 0 && age <= TICKS_PER_WINDOW;
+            if !is_recent {
+                entry.store(fingerprint << 16 | u32::from(tick), Relaxed);
+            }
+            is_recent && bits >> 16 == fingerprint
+        };
+        let is_repeated = 2 * blocks.clone().filter(has_missed).count() > blocks.len();
+        if is_repeated {
+            for (entry, fingerprint) in blocks.map(locate_entry) {
+                let release_entry = |bits| (bits >> 16 == fingerprint).then_some(0);
+                let _ = entry.fetch_update(Relaxed, Relaxed, release_entry);
+            }
+        }
+        is_repeated
     }
 }
 
@@ -86,9 +118,11 @@ impl PageCache {
             return Admission::Admitted;
         }
         let (usage, target_pages) = (&self.usage, self.usage.get_target_pages());
-        let limit_pages = usage.limit_pages.load(SeqCst);
-        let is_full = usage.resident_pages.load(SeqCst) + added_count > target_pages
-            || self.index.is_nearly_crowded();
+        let limit_pages = usage.limit_pages.load(SeqCst) + usage.handover_pages.load(SeqCst);
+        let is_full = added_count > self.count_free_pages() as i64;
+        if is_full && origin == Origin::Maintenance {
+            return Admission::Refused;
+        }
         let needs_second_miss = is_full && origin == Origin::Miss;
         if needs_second_miss && !self.record_miss(key.fork, blocks) {
             return Admission::Refused;
@@ -98,7 +132,8 @@ impl PageCache {
         if used_pages > target_pages + (limit_pages - target_pages) / 4 {
             self.wake_reclaimer();
         }
-        match (used_pages <= limit_pages, needs_second_miss) {
+        let is_protected = needs_second_miss || origin == Origin::Handover;
+        match (used_pages <= limit_pages, is_protected) {
             (false, _) => Admission::Refused,
             (true, false) => Admission::Admitted,
             (true, true) => Admission::Protected,

@@ -5,19 +5,47 @@ use std::io;
 use std::path::Path;
 
 use pagestage_fault::{check_io, hit};
-use pagestage_proto::PageHash;
+use pagestage_proto::{PageHash, RelationId};
 
-use super::index::{CHUNK_PAGES, STALE_WORD, get_page_bit, split_into_chunks};
-use super::reclaimer::punch_hole;
+use super::index::{CHUNK_PAGES, EMPTY_WORD, STALE_WORD, get_page_bit, split_into_chunks};
+use super::reclaimer::{MAX_PROTECTED_PERCENT, punch_hole};
 use super::update::ChunkWords;
 use super::{ForkId, PageCache};
 use crate::staging::segment::{Run, convert_to_bytes};
 use crate::statistics::Statistic;
 
+/// A build may always take this fraction of the cache, so that a small one needs no count of pages.
+const MIN_ADOPTION_DIVISOR: u64 = 32;
+
 impl PageCache {
-    /// Returns the most pages of one build that the cache keeps.
-    pub fn get_adoption_limit(&self) -> u64 {
-        self.usage.get_target_pages() as u64
+    /// Returns how many of a build's `page_count` pages can be protected without displacing the
+    /// protected pages of live relations (L7).
+    pub fn count_adoptable_pages(
+        &self,
+        page_count: u64,
+        is_live: impl Fn(RelationId) -> bool,
+    ) -> u64 {
+        let capacity = self.get_capacity();
+        let min_count = self.count_free_pages().max(capacity / MIN_ADOPTION_DIVISOR);
+        if page_count <= min_count {
+            return page_count;
+        }
+        // The reclaimer may not yet have found the relation that the build has replaced.
+        let (mut resident_count, mut protected_count) = (0, 0);
+        for slot in self.index.iter_used_slots() {
+            if slot
+                .load_key()
+                .is_some_and(|key| is_live(key.fork.relation))
+            {
+                let resident_mask = slot.select_pages(0..CHUNK_PAGES, |word| word != EMPTY_WORD);
+                resident_count += u64::from(resident_mask.count_ones());
+                protected_count += u64::from((slot.get_protected() & resident_mask).count_ones());
+            }
+        }
+        let protected_capacity = capacity * MAX_PROTECTED_PERCENT as u64 / 100;
+        (min_count.max(capacity.saturating_sub(resident_count)))
+            .max(protected_capacity.saturating_sub(protected_count))
+            .min(page_count)
     }
 
     /// Moves the file at `source` into the cache, and keeps the blocks of `segment`, which begins

@@ -2,19 +2,20 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use pagestage_fault::check_io;
-use pagestage_proto::{Generation, RelationId, RelationNumber};
+use pagestage_proto::{Fork, Generation, RelationId, RelationNumber};
 use rustix::fs::OFlags;
 
 use super::{ForkId, PageCache};
 use crate::staging::file::OpenMode;
 use crate::staging::file_cache::FileCache;
-use crate::staging::segment::{Run, SegmentNumber};
+use crate::staging::segment::{Run, SegmentNumber, convert_to_bytes};
 
 /// Extension of a cache file. Cleanup deletes no other file.
 pub(crate) const FILE_EXTENSION: &str = "cache";
@@ -31,7 +32,44 @@ pub(crate) fn parse_path(path: &Path) -> Option<(u32, RelationId)> {
     Some((instance, relation))
 }
 
+/// The size of a file beyond the blocks that an adoption can cover, in staged segments.
+const LARGE_SEGMENT_FACTOR: u32 = 64;
+
 impl PageCache {
+    /// Splits `blocks` at file boundaries and after `max_blocks` blocks. As far as the cache's size
+    /// reaches, the files are a build's segments. The others are larger, so that a table of many
+    /// times that size needs few descriptors.
+    #[inline]
+    pub(super) fn split_blocks(
+        &self,
+        fork: Fork,
+        mut blocks: Range<u32>,
+        max_blocks: usize,
+    ) -> impl Iterator<Item = Run> + use<> {
+        let small_blocks = u64::from(self.segments.blocks_per_segment);
+        let small_count = self.max_pages.div_ceil(small_blocks);
+        std::iter::from_fn(move || {
+            let start = blocks.start;
+            let (first_segment, file_blocks, offset) =
+                match u64::from(start).checked_sub(small_count * small_blocks) {
+                    None => (0, small_blocks, start.into()),
+                    Some(offset) => (
+                        small_count,
+                        small_blocks * u64::from(LARGE_SEGMENT_FACTOR),
+                        offset,
+                    ),
+                };
+            let remaining_count = file_blocks - offset % file_blocks;
+            blocks.start += (blocks.len().min(max_blocks) as u64).min(remaining_count) as u32;
+            (blocks.start > start).then(|| Run {
+                fork,
+                segment: SegmentNumber((first_segment + offset / file_blocks) as u32),
+                blocks: start..blocks.start,
+                file_offset: convert_to_bytes(offset % file_blocks),
+            })
+        })
+    }
+
     /// Returns `DIRECTORY/INSTANCE-NUMBER-GENERATION-FORK-SEGMENT.cache`. The directory is the one
     /// that belongs to the staging directory of the same segment.
     pub(super) fn get_path(&self, relation: RelationId, run: &Run) -> PathBuf {

@@ -4,7 +4,8 @@ use std::io;
 use std::num::NonZeroU64;
 use std::ops::{Deref, Range};
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
 use arrayvec::ArrayVec;
@@ -38,6 +39,8 @@ pub(crate) struct CacheHandle {
     slot_index: usize,
     files: Mutex<OpenFiles>,
     pub(super) last_fill_time: Mutex<Option<Instant>>,
+    /// Its reads say nothing about the pages that queries need (L7).
+    pub is_maintenance: AtomicBool,
 }
 
 /// An announced write. Dropping it leaves its pages invalidated.
@@ -76,6 +79,7 @@ impl CacheHandle {
             slot_index,
             files: Mutex::new(OpenFiles::new(max_open_files)),
             last_fill_time: Mutex::default(),
+            is_maintenance: AtomicBool::new(false),
         }
     }
 
@@ -93,7 +97,7 @@ impl CacheHandle {
             return Some(blocks);
         }
         let mut missing = None;
-        for run in (self.cache.segments).split_blocks(fork.fork, blocks, MAX_RUN_BLOCKS) {
+        for run in self.cache.split_blocks(fork.fork, blocks, MAX_RUN_BLOCKS) {
             self.read_cached_pages(
                 fork,
                 &run,
@@ -138,12 +142,11 @@ impl CacheHandle {
     /// an invalidation has overlapped that read.
     pub fn complete_fill(&self, fill: &Fill, pages: &[impl Deref<Target = Page>]) {
         hit("manager.page_cache.fill_fetched");
-        self.store_pages(fill, pages, Origin::Miss);
-    }
-
-    /// Like [`Self::complete_fill`], for pages that no query waits for and that must be cached.
-    pub fn complete_warming(&self, fill: &Fill, pages: &[impl Deref<Target = Page>]) {
-        self.store_pages(fill, pages, Origin::Background);
+        let origin = match self.is_maintenance.load(Relaxed) {
+            true => Origin::Maintenance,
+            false => Origin::Miss,
+        };
+        self.store_pages(fill, pages, origin);
     }
 
     /// Precedes a change of `blocks` in their source. A handle has one write at a time.
@@ -214,7 +217,7 @@ impl CacheHandle {
                 }
                 hit_mask |= get_page_bit(block);
             }
-            if let Some(slot) = slot {
+            if let Some(slot) = slot.filter(|_| !self.is_maintenance.load(Relaxed)) {
                 slot.mark_protected(hit_mask);
             }
         }
@@ -242,9 +245,11 @@ impl CacheHandle {
         }
     }
 
-    fn store_pages(&self, fill: &Fill, pages: &[impl Deref<Target = Page>], origin: Origin) {
+    /// Like [`Self::complete_fill`], for pages of any origin.
+    pub fn store_pages(&self, fill: &Fill, pages: &[impl Deref<Target = Page>], origin: Origin) {
         let (queue, has_writer) = (&self.cache.queue, self.cache.queue.has_writer());
-        let is_queued = origin == Origin::Miss && has_writer && self.is_missing_often(pages.len());
+        let is_miss = matches!(origin, Origin::Miss | Origin::Maintenance);
+        let is_queued = is_miss && has_writer && self.is_missing_often(pages.len());
         for (key, blocks) in split_into_chunks(fill.fork, fill.blocks.clone()) {
             let admission = self.cache.admit_pages(key, blocks.clone(), origin);
             let pages = &pages[(blocks.start - fill.blocks.start) as usize..][..blocks.len()];
@@ -381,7 +386,7 @@ impl CacheHandle {
 
     #[inline]
     fn split_blocks(&self, fork: ForkId, blocks: Range<u32>) -> impl Iterator<Item = Run> {
-        (self.cache.segments).split_blocks(fork.fork, blocks, usize::MAX)
+        self.cache.split_blocks(fork.fork, blocks, usize::MAX)
     }
 
     #[inline]

@@ -1,4 +1,4 @@
-//! The local page cache (L1-L6): clean copies of permanent pages in files on the node's own disk.
+//! The local page cache (L1-L8): clean copies of permanent pages in files on the node's own disk.
 //!
 //! A page lies at its own offset in a sparse segment file, so a staged file is adopted by renaming
 //! it. The files are not trusted. Shared memory holds the hash of each page's latest write, and an
@@ -18,6 +18,7 @@ mod admission;
 mod adoption;
 mod files;
 mod handle;
+mod handover;
 mod index;
 mod queue;
 mod reclaimer;
@@ -34,9 +35,13 @@ use pagestage_proto::{Fork, PAGE_SIZE, RelationId};
 use pagestage_shmem::{CacheAligned, Event, Layout, Region, Shared, shared_struct};
 
 use self::admission::MissHistory;
+pub(crate) use self::admission::Origin;
 pub(crate) use self::files::{FILE_EXTENSION, parse_path};
 pub(crate) use self::handle::CacheHandle;
-use self::index::{ChunkIndex, split_into_chunks};
+use self::handover::Handover;
+use self::index::{
+    CHUNK_PAGES, ChunkIndex, ChunkKey, EMPTY_WORD, Slot, get_page_bit, split_into_chunks,
+};
 use self::queue::FillQueue;
 pub(crate) use self::reclaimer::{ReclaimStep, Reclaimer};
 pub(crate) use self::versions::Fill;
@@ -58,6 +63,14 @@ impl ForkId {
     fn compute_hash(self) -> u64 {
         mix_bits(self.relation.generation.0 << 2 | u64::from(self.fork.0))
     }
+}
+
+/// A page that occupies space in the page cache.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct CachedBlock {
+    pub block: u32,
+    /// The page was read twice, or adopted, so scans and bulk loads do not evict it.
+    pub is_protected: bool,
 }
 
 /// The finalizer of SplitMix64, which is a bijection.
@@ -88,6 +101,8 @@ shared_struct! {
         dropped_pages: AtomicI64,
         /// Bound on the sum of resident and dropped pages. Zero until the reclaimer starts.
         limit_pages: AtomicI64,
+        /// Raises the limit while rebuilt relations are cached beside their predecessors (L8).
+        handover_pages: AtomicI64,
         last_ticket: AtomicU64,
         drop_count: AtomicU32,
         reclaim_needed: Event,
@@ -103,6 +118,8 @@ pub(crate) struct PageCache {
     versions: VersionTable,
     miss_history: MissHistory,
     queue: FillQueue,
+    /// One for each process slot.
+    handovers: Shared<[Handover]>,
     segments: SegmentLayout,
     max_pages: u64,
     min_relation_number: u64,
@@ -127,6 +144,7 @@ impl PageCache {
         let view_index = ChunkIndex::plan_layout(layout, max_pages);
         let view_miss_history = MissHistory::plan_layout(layout, max_pages);
         let view_queue = FillQueue::plan_layout(layout, max_pages);
+        let handovers = layout.add_slice(slot_count);
         move |region, statistics| Self {
             file_state: region.view(file_state),
             usage: region.view(usage),
@@ -134,6 +152,7 @@ impl PageCache {
             versions: view_versions(region),
             miss_history: view_miss_history(region),
             queue: view_queue(region),
+            handovers: region.view(handovers),
             segments,
             max_pages,
             min_relation_number,
@@ -168,6 +187,50 @@ impl PageCache {
         }
     }
 
+    /// Returns how many pages can enter without an eviction, now or after the handovers.
+    pub fn count_free_pages(&self) -> u64 {
+        let free_count = self.usage.get_steady_pages() - self.usage.resident_pages.load(SeqCst);
+        match self.index.is_nearly_crowded() {
+            true => 0,
+            false => free_count.max(0) as u64,
+        }
+    }
+
+    /// Returns the most pages that the cache keeps.
+    pub fn get_capacity(&self) -> u64 {
+        self.usage.get_steady_pages() as u64
+    }
+
+    /// Returns the resident pages among the first `block_count` of `fork`, in ascending order.
+    pub fn list_blocks(&self, fork: ForkId, block_count: u32) -> Vec<CachedBlock> {
+        let mut blocks = Vec::new();
+        let mut add_chunk = |key: ChunkKey, slot: Slot<'_>| {
+            let resident_mask = slot.select_pages(0..CHUNK_PAGES, |word| word != EMPTY_WORD);
+            blocks.extend(
+                key.iter_runs(resident_mask)
+                    .flatten()
+                    .map(|block| CachedBlock {
+                        block,
+                        is_protected: slot.get_protected() & get_page_bit(block) != 0,
+                    }),
+            );
+        };
+        if (block_count / CHUNK_PAGES) as usize <= self.index.count_slots() / 16 {
+            for (key, _) in split_into_chunks(fork, 0..block_count) {
+                (self.index.find_chunk(key).into_iter()).for_each(|slot| add_chunk(key, slot));
+            }
+        } else {
+            for slot in self.index.iter_used_slots() {
+                let key = slot.load_key().filter(|key| key.fork == fork);
+                key.into_iter().for_each(|key| add_chunk(key, slot));
+            }
+        }
+        blocks.retain(|cached| cached.block < block_count);
+        blocks.sort_unstable_by_key(|cached| cached.block);
+        blocks.dedup_by_key(|cached| cached.block);
+        blocks
+    }
+
     /// Makes the reclaimer look for the pages of relations that no longer exist.
     pub fn record_drop(&self) {
         self.usage.drop_count.fetch_add(1, SeqCst);
@@ -183,6 +246,7 @@ impl PageCache {
     pub fn release_dead(&self, slot_index: usize) {
         self.versions.end_write(slot_index);
         self.queue.release_dead(slot_index);
+        self.cancel_handover(slot_index);
     }
 
     /// Returns the disk space of the cached pages and of the files that await deletion.
@@ -216,6 +280,11 @@ impl Usage {
 
     /// Returns the size to which the reclaimer evicts. The rest of the limit absorbs bursts of writes.
     fn get_target_pages(&self) -> i64 {
+        self.get_steady_pages() + self.handover_pages.load(SeqCst)
+    }
+
+    /// Returns the target without handovers.
+    fn get_steady_pages(&self) -> i64 {
         let limit_pages = self.limit_pages.load(SeqCst);
         limit_pages - (limit_pages + 7) / 8
     }

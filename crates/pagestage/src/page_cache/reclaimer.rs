@@ -23,7 +23,7 @@ use crate::staging::file::{OpenMode, get_occupied_bytes};
 use crate::statistics::Statistic;
 
 /// Most of the resident pages that stay protected under pressure, in percent.
-const MAX_PROTECTED_PERCENT: i64 = 75;
+pub(super) const MAX_PROTECTED_PERCENT: i64 = 75;
 
 /// Bounds of one step, after which the caller can check for a stop and change the limit.
 const STEP_PAGES: u32 = 256;
@@ -114,9 +114,17 @@ impl<'a> Reclaimer<'a> {
         is_live: impl Fn(RelationId) -> bool,
         shrink_file: impl FnOnce(&Path, bool) -> Option<bool>,
     ) -> ReclaimStep {
-        if self.is_search_due() {
+        let handover_pages = &self.cache.usage.handover_pages;
+        let previous_count = handover_pages.load(SeqCst);
+        let current_count = match previous_count {
+            0 => 0,
+            _ => self.cache.count_handover_pages(&is_live),
+        };
+        // The pages of a dropped predecessor leave before the limit falls, or others would be evicted.
+        if current_count < previous_count || self.is_search_due() {
             self.search_dropped_relations(is_live);
         }
+        let _ = handover_pages.compare_exchange(previous_count, current_count, SeqCst, SeqCst);
         let is_deleting = self.delete_dropped_file(shrink_file);
         // The space of dropped relations is reused before a live page is evicted.
         let is_evicting =
@@ -238,8 +246,9 @@ impl<'a> Reclaimer<'a> {
         let (usage, protected_mask) = (&self.cache.usage, slot.get_protected());
         let resident_mask = slot.select_pages(0..CHUNK_PAGES, |word| word != EMPTY_WORD);
         let mut evicted_mask = slot.age_pages(!protected_mask) & resident_mask;
-        if 100 * usage.protected_pages.load(SeqCst)
-            > MAX_PROTECTED_PERCENT * usage.resident_pages.load(SeqCst)
+        let handover_pages = usage.handover_pages.load(SeqCst);
+        if 100 * (usage.protected_pages.load(SeqCst) - handover_pages)
+            > MAX_PROTECTED_PERCENT * (usage.resident_pages.load(SeqCst) - handover_pages)
         {
             slot.clear_protected(slot.age_pages(protected_mask));
         }
@@ -260,7 +269,7 @@ impl<'a> Reclaimer<'a> {
     fn free_disk_space(&mut self, key: ChunkKey, mask: PageMask) {
         let (cache, fork) = (self.cache, key.fork);
         let runs = (key.iter_runs(mask))
-            .flat_map(|blocks| cache.segments.split_blocks(fork.fork, blocks, usize::MAX));
+            .flat_map(|blocks| cache.split_blocks(fork.fork, blocks, usize::MAX));
         for run in runs {
             hit("manager.page_cache.page_evicted");
             if let Ok(file) = self.files.get_file(cache, fork, &run, OpenMode::Existing) {

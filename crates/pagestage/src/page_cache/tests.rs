@@ -432,3 +432,68 @@ fn scattered_hot_pages_of_a_large_table_fill_the_cache() {
     };
     assert_eq!([count_hits(), count_hits()], [0, 400]);
 }
+
+#[test]
+fn alternating_pages_that_share_a_history_entry_enter_a_full_cache() {
+    let test = TestCache::new(512);
+    let reclaimer = &mut Reclaimer::new(&test.cache);
+    test.scan(reclaimer, OTHER_TABLE, 0..448);
+    let mut count_hits = || {
+        let blocks = [7, 7 + 512, 7 + 1024].into_iter();
+        (blocks.map(|block| test.scan(reclaimer, TABLE, block..block + 1))).sum::<usize>()
+    };
+    assert_eq!([(); 5].map(|()| count_hits()), [0, 0, 1, 2, 3]);
+}
+
+#[test]
+fn maintenance_protects_no_page_and_enters_only_free_space() {
+    let test = TestCache::new(512);
+    let reclaimer = &mut Reclaimer::new(&test.cache);
+    test.scan(reclaimer, TABLE, 0..256);
+    test.handle.is_maintenance.store(true, SeqCst);
+    let hit_counts = [(); 3].map(|()| test.scan(reclaimer, OTHER_TABLE, 0..400));
+    assert_eq!(hit_counts, [0, 192, 192]);
+    assert_eq!(test.cache.usage.protected_pages.load(SeqCst), 0);
+    assert_eq!(test.get_statistics().page_cache_evictions, 0);
+}
+
+#[test]
+fn handover_holds_both_generations_until_the_drop_or_the_cancellation() {
+    for is_dropped in [true, false] {
+        let (test, successor) = (TestCache::new(512), create_fork(3));
+        let (cache, reclaimer) = (&test.cache, &mut Reclaimer::new(&test.cache));
+        test.scan(reclaimer, TABLE, 0..224);
+        test.scan(reclaimer, OTHER_TABLE, 0..224);
+        cache.begin_handover(0, TABLE.relation, 224, |_| true);
+        for block in 0..224 {
+            write_page(&test.handle, successor, block, 1);
+            test.reclaim(reclaimer);
+        }
+        let count_pages =
+            || [TABLE, OTHER_TABLE, successor].map(|fork| cache.list_blocks(fork, 224).len());
+        assert_eq!(count_pages(), [224; 3]);
+        if is_dropped {
+            test.reclaim_dropped(reclaimer, Some(TABLE));
+            assert_eq!(count_pages(), [0, 224, 224]);
+        } else {
+            cache.cancel_handover(0);
+            test.reclaim(reclaimer);
+        }
+        assert!(test.count_disk_pages() <= 448);
+        assert_eq!(cache.usage.handover_pages.load(SeqCst), 0);
+    }
+}
+
+#[test]
+fn table_of_64_times_the_cache_has_few_files() {
+    // The proportions of a table of 2 TiB, a cache of 32 GiB and segments of 1 GiB.
+    let test = TestCache::new(3200);
+    let blocks = (0..64 * 3200).step_by(100);
+    (blocks.clone()).for_each(|block| write_page(&test.handle, TABLE, block, 1));
+    assert_eq!(test.list_files().len(), 64);
+    let hit_blocks = blocks.filter(|block| read_version(&test.handle, TABLE, *block).is_some());
+    assert_eq!(
+        hit_blocks.count() as u64,
+        test.get_statistics().page_cache_writes
+    );
+}

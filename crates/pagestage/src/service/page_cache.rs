@@ -13,6 +13,7 @@ use pagestage_shmem::DeadProcess;
 use super::deletion::truncate_segment;
 use super::{BuildContext, Core};
 use crate::catalog::CatalogIndex;
+use crate::node::Node;
 use crate::page_cache::{CacheHandle, ForkId, ReclaimStep, Reclaimer};
 use crate::staging::file::get_occupied_bytes;
 use crate::staging::page_table::{PageTable, PageWord};
@@ -24,10 +25,14 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_OPEN_FILES: usize = 16;
 const DEMAND_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
+fn is_cacheable(node: &Node, relation: RelationId) -> bool {
+    matches!(node.find_live(relation), Ok((_, Persistence::Permanent)))
+}
+
 pub(super) fn reclaim_pages(core: &Core) -> Result<()> {
     let node = &core.node;
     let mut reclaimer = Reclaimer::new(&node.page_cache);
-    let is_live = |relation| matches!(node.find_live(relation), Ok((_, Persistence::Permanent)));
+    let is_live = |relation| is_cacheable(node, relation);
     while !node.is_stopped() {
         core.update_cache_limit();
         let shrink_file = |path: &Path, is_urgent| shrink_dropped_file(core, path, is_urgent);
@@ -149,7 +154,14 @@ impl Core {
             return;
         }
         self.update_cache_limit();
-        let mut remaining_count = node.page_cache.get_adoption_limit();
+        let page_count = (forks.iter().map(|(_, _, size, _)| u64::from(*size))).sum();
+        let cache = &node.page_cache;
+        let mut remaining_count =
+            match cache.get_adoption_choice(build.builder.slot_index(), relation) {
+                Some(true) => cache.get_capacity(),
+                Some(false) => 0,
+                None => cache.count_adoptable_pages(page_count, |other| is_cacheable(node, other)),
+            };
         let mut has_staged_files = false;
         for (fork, root, size, allocated_count) in &forks {
             let table = PageTable {

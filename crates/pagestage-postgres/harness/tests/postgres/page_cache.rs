@@ -1,5 +1,7 @@
 //! The local page cache, as SQL sees it.
 
+mod rebuilds;
+
 use super::*;
 
 fn get_statistic(session: &mut Session, name: &str) -> Result<i64> {

@@ -13,7 +13,7 @@ use super::job::{self, Job, JobError};
 use super::{messages, specification};
 use crate::error::{Error, OrRaise, Result};
 use crate::hooks::catch_up::{self, Stage};
-use crate::hooks::{build, views};
+use crate::hooks::{build, views, warming};
 use crate::shared::settings::{self, BuildLocation};
 use crate::shared::{node, relation};
 use crate::storage::unfinished;
@@ -53,8 +53,7 @@ pub unsafe fn build_on_builder(
             }
             Outcome::Published(result) => {
                 unfinished::discard_stale_buffers(index);
-                // This node's page cache has no page of the index. Warming it belongs here, before
-                // the rounds read it and before queries switch to it.
+                run_guarded(|| warming::warm_remote_build(index).or_raise());
                 catch_up::run_rounds(table, index, Stage::Published);
                 run_guarded(|| {
                     let mut boxed_result = PgBox::<IndexBuildResult>::alloc0();

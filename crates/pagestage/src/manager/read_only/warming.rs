@@ -7,7 +7,7 @@ use pagestage_proto::{BlockNumber, Fork, PAGE_SIZE};
 use super::ReadOnlyNode;
 use crate::Result;
 use crate::catalog::CatalogIndex;
-use crate::page_cache::ForkId;
+use crate::page_cache::{ForkId, Origin};
 
 /// The client spreads a read of this size over the store's nodes.
 const BATCH_PAGES: u32 = 1024;
@@ -36,7 +36,7 @@ impl ReadOnlyNode {
         };
         let (relation, inner) = (descriptor.relation, &self.manager.inner);
         let block_count = u64::from(descriptor.fork_sizes[0].unwrap_or(0))
-            .min(inner.node.page_cache.get_adoption_limit()) as u32;
+            .min(inner.node.page_cache.get_capacity()) as u32;
         let mut buffer = vec![[0; PAGE_SIZE]; BATCH_PAGES.min(block_count) as usize];
         for first_block in (0..block_count).step_by(BATCH_PAGES as usize) {
             inner.check_wait()?;
@@ -47,7 +47,7 @@ impl ReadOnlyNode {
             };
             let pages = &mut Vec::from_iter(&mut buffer[..page_count]);
             if let Some(fill) = self.read_uncached(index, id, BlockNumber(first_block), pages)? {
-                inner.page_cache.complete_warming(&fill, pages);
+                (inner.page_cache).store_pages(&fill, pages, Origin::Background);
             }
         }
         Ok(())
