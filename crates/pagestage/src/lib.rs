@@ -72,7 +72,7 @@ pub use manager::{
     ReadOnlyStatistics, Replayer, RetainedFiles, StorageManager, StoredRelation,
 };
 pub use node::{compute_memory_size, initialize_memory};
-pub use page_cache::CachedBlock;
+pub use page_cache::{CachedBlock, SNAPSHOT_FILE_NAME as CACHE_INDEX_FILE_NAME};
 pub use pagestage_client::ClientConfig;
 pub use pagestage_client::bulk::UploadConfig;
 pub use pagestage_proto::{

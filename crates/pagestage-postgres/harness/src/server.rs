@@ -168,8 +168,16 @@ impl Server {
         result.flatten().with_context(|| self.read_log_tail())
     }
 
-    /// Performs a fast shutdown.
+    /// Performs a fast shutdown, and discards the saved page cache, so that the next start reads the store.
     pub fn stop(&mut self) -> Result<()> {
+        self.stop_and_keep_cache()?;
+        let directory = self.get_data_directory().join("pagestage/page-cache");
+        let _ = fs::remove_file(directory.join("saved-index"));
+        Ok(())
+    }
+
+    /// Performs a fast shutdown.
+    pub fn stop_and_keep_cache(&mut self) -> Result<()> {
         self.stop_with(Signal::SIGINT)
     }
 

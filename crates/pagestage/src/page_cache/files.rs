@@ -32,6 +32,12 @@ pub(crate) fn parse_path(path: &Path) -> Option<(u32, RelationId)> {
     Some((instance, relation))
 }
 
+/// Returns the path of the same file in another instance.
+pub(super) fn replace_instance(path: &Path, instance: u32) -> Option<PathBuf> {
+    let (_, suffix) = path.file_name()?.to_str()?.split_once('-')?;
+    Some(path.with_file_name(format!("{instance}-{suffix}")))
+}
+
 /// The size of a file beyond the blocks that an adoption can cover, in staged segments.
 const LARGE_SEGMENT_FACTOR: u32 = 64;
 

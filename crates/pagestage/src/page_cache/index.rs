@@ -77,13 +77,17 @@ impl ChunkKey {
         (hash.0 ^ self.get_tag()) | HASH_FLAG
     }
 
+    pub fn get_first_block(self) -> u32 {
+        self.number * CHUNK_PAGES
+    }
+
     /// Returns the runs of consecutive blocks in `mask`.
     pub fn iter_runs(self, mut mask: PageMask) -> impl Iterator<Item = Range<u32>> {
         std::iter::from_fn(move || {
             let start = (mask != 0).then(|| mask.trailing_zeros())?;
             let length = (mask >> start).trailing_ones();
             mask &= !(PageMask::MAX >> (CHUNK_PAGES - length) << start);
-            let first_block = self.number * CHUNK_PAGES + start;
+            let first_block = self.get_first_block() + start;
             Some(first_block..first_block + length)
         })
     }

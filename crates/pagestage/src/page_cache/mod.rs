@@ -1,4 +1,4 @@
-//! The local page cache (L1-L8): clean copies of permanent pages in files on the node's own disk.
+//! The local page cache (L1-L9): clean copies of permanent pages in files on the node's own disk.
 //!
 //! A page lies at its own offset in a sparse segment file, so a staged file is adopted by renaming
 //! it. The files are not trusted. Shared memory holds the hash of each page's latest write, and an
@@ -22,6 +22,7 @@ mod handover;
 mod index;
 mod queue;
 mod reclaimer;
+mod snapshot;
 #[cfg(test)]
 mod tests;
 mod update;
@@ -44,6 +45,7 @@ use self::index::{
 };
 use self::queue::FillQueue;
 pub(crate) use self::reclaimer::{ReclaimStep, Reclaimer};
+pub use self::snapshot::SNAPSHOT_FILE_NAME;
 pub(crate) use self::versions::Fill;
 use self::versions::VersionTable;
 use crate::NodeConfig;

@@ -158,6 +158,12 @@ impl FillQueue {
         }
     }
 
+    /// Waits for the entries that are queued now, unless the writer is stalled.
+    pub fn wait_until_empty(&self) {
+        (0..self.entries.len())
+            .for_each(|index| _ = self.wait_for_writer(|| !self.is_ready(index)));
+    }
+
     /// Returns whether `condition` holds, after a wait of at most [`STALL_TIMEOUT`].
     fn wait_for_writer(&self, condition: impl Fn() -> bool) -> bool {
         let (mut start_time, mut backoff) = (None, Backoff::default());

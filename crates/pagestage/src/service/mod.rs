@@ -21,6 +21,7 @@ mod registry;
 mod relations;
 mod remote_build;
 mod requests;
+mod saved_cache;
 mod sender;
 mod shrink;
 mod source;
@@ -62,6 +63,7 @@ const SHUTDOWN_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Service {
     core: Arc<Core>,
     threads: Vec<JoinHandle<()>>,
+    is_cache_saved: bool,
     _exit_watch: ExitWatch,
 }
 
@@ -135,11 +137,13 @@ impl Service {
             }
         })?;
         core.node.page_cache.start_instance();
+        core.restore_cache();
         core.update_cache_limit();
         core.node.admit_processes(epoch);
         let mut service = Self {
             core: Arc::new(core),
             threads: Vec::new(),
+            is_cache_saved: false,
             _exit_watch: exit_watch,
         };
         service.spawn_thread("names", |core| {
@@ -195,9 +199,9 @@ impl Service {
         registry.register_collector(Box::new(metrics::NodeCollector(Arc::downgrade(&self.core))));
     }
 
-    /// Aborts the running builds, flushes the log and stops the node. It fails if the store has
+    /// Aborts the running builds, flushes the log, saves the page cache and stops the node. It fails if the store has
     /// not acknowledged the whole log; the node stops all the same.
-    pub fn shutdown(self) -> Result<()> {
+    pub fn shutdown(mut self) -> Result<()> {
         let node = &self.core.node;
         self.core.abort_all_builds(AbortReason::EpochEnded);
         let last_lsn = node.log.get_last_lsn();
@@ -209,6 +213,8 @@ impl Service {
             let mut client = self.core.create_client();
             client.set_timeout(Some(heartbeat::HEARTBEAT_TIMEOUT));
             heartbeat::send_histories(&self.core, &mut client);
+            client.set_timeout(Some(SHUTDOWN_FLUSH_TIMEOUT));
+            self.is_cache_saved = self.core.save_cache(&mut client);
         }
         flushed.ok_or_else(|| Error::StoreUnavailable {
             detail: format!(
@@ -240,7 +246,8 @@ impl Drop for Service {
         if let Err(error) = self.core.directories.remove_segments() {
             tracing::warn!(%error, "segment files remain until the next start");
         }
-        if let Err(error) = self.core.directories.remove_cache_files(|_| false) {
+        let is_kept = |relation| self.is_cache_saved && self.core.node.find_live(relation).is_ok();
+        if let Err(error) = self.core.directories.remove_cache_files(is_kept) {
             tracing::warn!(%error, "page cache files remain until the next start");
         }
     }

@@ -10,6 +10,7 @@ mod page_cache;
 mod read_only;
 mod relations;
 mod retained_files;
+mod saved_cache;
 mod staging;
 mod store_changes;
 #[path = "../support/mod.rs"]

@@ -185,7 +185,7 @@ impl Instance {
     }
 
     pub fn stop_server(&mut self) -> Result<()> {
-        let result = self.server.stop();
+        let result = self.server.stop_and_keep_cache();
         self.sessions.clear();
         result
     }

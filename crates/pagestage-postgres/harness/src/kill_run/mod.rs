@@ -7,6 +7,7 @@
 mod workload;
 
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{fs, thread};
@@ -25,6 +26,9 @@ use crate::{Server, TIMEOUT, Testbed, retry_until_ok, send_signal};
 const SETTINGS: &str = "
     pagestage.page_cache_size = 1MB
     max_standby_streaming_delay = 100ms";
+
+/// A clean restart follows every this many faults.
+const RESTART_INTERVAL: u32 = 4;
 
 /// Points at which the process that arrives is killed, after which the postmaster resets.
 const CRASH_POINTS: &[&str] = &[
@@ -125,6 +129,7 @@ pub fn run_kills(options: &KillOptions) -> Result<()> {
     let mut workload = Workload::create(&testbed.server)?;
     workload.prefers_concurrent_builds = options.builders;
     let mut standby = testbed.start_standby("standby", "")?;
+    let mut saved_cache = BTreeMap::new();
     let mut fault_counts = BTreeMap::new();
     for round in 1..=options.kills {
         let fault = Fault::choose(&mut rng);
@@ -141,6 +146,10 @@ pub fn run_kills(options: &KillOptions) -> Result<()> {
             },
         )?;
         (pool.iter_mut()).try_for_each(|pool| pool.end_round(&testbed))?;
+        if round.is_multiple_of(RESTART_INTERVAL) {
+            restart_with_saved_cache(&mut testbed, &mut workload, &mut saved_cache)
+                .with_context(|| format!("restart {round} of seed {}", options.seed))?;
+        }
         *fault_counts.entry(fault).or_insert(0) += 1;
     }
     for (fault, fault_count) in fault_counts {
@@ -152,6 +161,33 @@ pub fn run_kills(options: &KillOptions) -> Result<()> {
         workload.format_totals()
     );
     pool.iter().try_for_each(BuilderPool::report_totals)
+}
+
+/// Restarts the server cleanly, and then again with the cache files of the previous call, which are in
+/// `saved_cache` by their names (L9).
+fn restart_with_saved_cache(
+    testbed: &mut Testbed,
+    workload: &mut Workload,
+    saved_cache: &mut BTreeMap<OsString, Vec<u8>>,
+) -> Result<()> {
+    let directory = (testbed.server.get_data_directory()).join("pagestage/page-cache");
+    for is_outdated in [false, true] {
+        testbed.server.stop_and_keep_cache()?;
+        if is_outdated {
+            let older_files = std::mem::take(saved_cache);
+            for entry in fs::read_dir(&directory)? {
+                let entry = entry?;
+                saved_cache.insert(entry.file_name(), fs::read(entry.path())?);
+                fs::remove_file(entry.path())?;
+            }
+            (older_files.iter())
+                .try_for_each(|(name, bytes)| fs::write(directory.join(name), bytes))?;
+        }
+        testbed.server.start()?;
+        workload.verify_database(&mut testbed.connect()?, Default::default())?;
+        testbed.connect()?.run_amcheck()?;
+    }
+    Ok(())
 }
 
 fn run_round(

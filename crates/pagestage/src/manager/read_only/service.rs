@@ -99,6 +99,7 @@ impl ReadOnlyService {
         client.set_timeout(Some(REQUEST_TIMEOUT));
         directories.remove_segments()?;
         node.memory.overlay.replace_file()?;
+        shared.page_cache.remove_snapshot();
         shared.page_cache.start_instance();
         update_cache_limit(&node, &directories);
         (node.memory.header.base_lsn).store(lease.get_lsn().0, SeqCst);
