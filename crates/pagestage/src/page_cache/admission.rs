@@ -36,11 +36,11 @@ pub(super) enum Admission {
     Protected,
 }
 
-/// The resolution of an entry's age, in parts of the time for which it counts.
-const TICKS_PER_WINDOW: u64 = 16;
+/// The resolution of an entry's age: a tick is this fraction of the entry count.
+const TICK_DIVISOR: u64 = 16;
 
 /// Recently refused pages, in a direct-mapped table. Time is measured in misses, and an entry counts
-/// for as many misses as the table has entries.
+/// for as many misses as the cache has pages.
 #[derive(Clone)]
 pub(super) struct MissHistory {
     /// A nonzero fingerprint in the high half, and the tick of the miss in the low half.
@@ -65,7 +65,7 @@ impl MissHistory {
     fn record_miss(&self, fork: ForkId, blocks: Range<u32>, limit_pages: u64) -> bool {
         // Rounded, so that the entries keep their positions while the limit follows the free space.
         let entry_count = (1 << limit_pages.max(1).ilog2()).min(self.entries.len() as u64);
-        let tick_length = entry_count.div_ceil(TICKS_PER_WINDOW);
+        let tick_length = entry_count.div_ceil(TICK_DIVISOR);
         let tick = (self.miss_count.fetch_add(blocks.len() as u64, Relaxed) / tick_length) as u16;
         let locate_entry = |block: u32| {
             let position = (fork.compute_hash() >> 1) + u64::from(block);
@@ -79,7 +79,7 @@ impl MissHistory {
             let (entry, fingerprint) = locate_entry(*block);
             let bits = entry.load(Relaxed);
             let age = u64::from(tick.wrapping_sub(bits as u16));
-            let is_recent = bits != 0 && age <= TICKS_PER_WINDOW;
+            let is_recent = bits != 0 && age <= limit_pages / tick_length;
             if !is_recent {
                 entry.store(fingerprint << 16 | u32::from(tick), Relaxed);
             }

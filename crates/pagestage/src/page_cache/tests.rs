@@ -497,3 +497,12 @@ fn table_of_64_times_the_cache_has_few_files() {
         test.get_statistics().page_cache_writes
     );
 }
+
+#[test]
+fn working_set_with_more_pages_than_the_history_has_entries_enters_a_full_cache() {
+    let test = TestCache::new(1000);
+    let reclaimer = &mut Reclaimer::new(&test.cache);
+    test.scan(reclaimer, OTHER_TABLE, 0..875);
+    let hit_counts = [(); 6].map(|()| test.scan(reclaimer, TABLE, 0..600));
+    assert_eq!(hit_counts[5], 600, "{hit_counts:?}");
+}

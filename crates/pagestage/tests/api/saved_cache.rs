@@ -223,10 +223,7 @@ fn damaged_files_and_changed_settings_are_misses() {
         shut_down(&mut node);
         change(&mut node);
         node.restart();
-        assert_eq!(
-            count_store_reads(&node, relation, version),
-            PAGE_COUNT
-        );
+        assert_eq!(count_store_reads(&node, relation, version), PAGE_COUNT);
     }
 }
 
