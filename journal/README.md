@@ -17,6 +17,8 @@ so `git grep -l WORD journal/bugs` finds the reports on a subject. [Known issues
 - [Buffered, direct or mapped staging files](staging-io.md)
 - [Reserving and returning staging space](staging-backlog.md)
 - [The local page cache](page-cache.md)
+- [Keeping the cache warm through a rebuild](warm-rebuilds.md)
+- [Keeping the cache across a restart](saved-page-cache.md)
 - [Imports and exports at disk speed](import-and-export.md)
 
 ## Publishing
