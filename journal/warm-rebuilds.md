@@ -38,6 +38,9 @@ Before the rebuild, every query hits. The table's scan read each uncached page o
 
 These are counts of pages. The time of the first queries, and that of the further read, were not measured.
 
+One run of each further access method, with a cache of 1,024 pages, gave 0.99 for hash and 1.00 for GIN, which both nearly fitted. It gave 0.33 for four repeated searches of an HNSW index
+of 4,103 pages. Each build makes another graph, so the same search visits other rows. An IVFFlat build likewise chooses other lists.
+
 One old leaf's rows lie in several new leaves, and the space suffices for one. SP-GiST also mixes distant subtrees in one page, differently in each build.
 A larger share, taken from unprotected pages, would close the gap. It was left out, so that a rebuild takes no space from other relations.
 The last two cases did evict up to 265 pages. The likely cause is that the scattered pages of both indexes crowd the table of chunks, which a handover does not enlarge.
