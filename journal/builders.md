@@ -112,3 +112,40 @@ The run had relied on the writer being the victim, but a process checks only onc
 On one machine, the builders, the primary and the store share 32 cores and the kernel's cache, so a second builder adds no resource.
 **The question for separate machines:** does a pool of eight builders reach 80% of eight times one builder, and what limits it: the start of each job, the store's links, or the primary?
 The smallest cluster that answers it has one primary, eight builders, and enough store nodes for a table that keeps them busy for several jobs each.
+
+### 480 million points
+
+The programs were those of 1f7523c3 or a little later, with fault points and without link-time optimization. The primary and each builder had 8 cores, and each of the eight store nodes 4,
+with TLS and at least 2 ms of round trip. The machines' hosts stole up to 1.5 cores, and their speeds can differ by a factor of 2. The table had 48 partitions of 10 million points: 32.8 GB, and 15.1 GB of GiST indexes.
+The traffic was 1,000 transactions a second. **Each row is one run.**
+
+```sh
+pagestage postgres builder --cluster site/builder --directory builder --jobs 2 \
+    --setting max_parallel_maintenance_workers=3 --setting maintenance_work_mem=2GB
+postgres/run-bench pool load --directory primary --cluster site/compute-0 --rows 480000000 --partition-rows 10000000 --jobs 6 --build-jobs 16 \
+    --setting shared_buffers=8GB --setting max_wal_size=2GB --setting checkpoint_timeout=30s --setting pagestage.page_cache_size=8GB
+postgres/run-bench pool run --directory primary --builder-slots 16 --warm-up-seconds 15 --control-seconds 20 --output run.json
+postgres/run-bench pool check --directory standby --cluster site/standby-0 --jobs 6 --shard-count 8 --shard-index 0 --setting shared_buffers=12GB
+```
+
+| Where | Rebuilt | Million rows/s | p99 during the job over that before: reads; commits; searches | Slowest request, ms |
+|---|---|---|---|---|
+| On the primary, with 8 processes | 5 partitions in 30.2 s | 1.66 | 2.08; 1.87; 2.51 | 209 |
+| One builder | 10 in 45.2 s | 2.21 | 0.84; 0.92; 0.88 | 50 |
+| Eight builders | All in 42.2 s | 11.4 | 1.32; 1.16; 1.08 | 81 |
+| The same, with one builder and one store node killed | All in 49.6 s | 9.7 | 1.38; 1.44; 1.24 | 80 |
+
+The first two rows ended at a deadline and omit the unfinished builds, so they understate the rate. After the last run, eight standbys checked all 480 million rows against their indexes, and found all 28,989 acknowledged updates.
+
+**Eight builders reach at most 64% of eight times one, which misses 80%.** The primary spent 17 ns of CPU time per row beside its traffic, against 1,300 ns for a local build.
+No resource is near its limit: a builder used 2.2 of its 8 cores and sent 13 MB/s, and a store node used 1 to 2 of its 4 cores and sent 35 to 71 MB/s. The jobs wait.
+
+| Median seconds of a job | One builder | Eight |
+|---|---|---|
+| Start of the builder's server, and replay of 40 to 90 MB of WAL | 3.4 | 3.4 |
+| Table scan | 1.6 | 2.4 |
+| Leaf pages | 0.3 | 0.6 |
+| Publish of 315 MB | 2.6 | 4.8 |
+
+The next gains are therefore the publish beside queries, which ran at 66 MB/s per job, and the start of each job. The cause of the slow publish was not isolated; the pacing windows over a real round trip are the first suspect.
+During the load, at 2.0 million rows a second, the rewriter fell behind: the three nodes with the log held 13.7 GB each before they settled at 4.3 GB. A larger load needs room for that, or a slower loader.
