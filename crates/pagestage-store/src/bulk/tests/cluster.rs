@@ -81,8 +81,8 @@ pub struct ScriptedLog {
     pub replica_answers: HashMap<StoreNodeId, (HistoryId, BuildExtents)>,
     /// No quorum confirms the history of the replicas.
     pub is_history_lost: bool,
-    /// The nodes have no space for logged pages.
-    pub is_full: bool,
+    /// These have no space for logged pages.
+    pub full_nodes: Vec<StoreNodeId>,
     pub repair_round_count: u64,
 }
 
@@ -116,7 +116,7 @@ impl ClusterView for NodeView {
     }
 
     fn is_log_full(&self) -> bool {
-        self.log.lock().is_full
+        self.log.lock().full_nodes.contains(&self.id)
     }
 
     fn confirm_history(&self, _: DatabaseId) -> Result<(), StoreError> {

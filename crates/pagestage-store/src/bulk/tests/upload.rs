@@ -172,11 +172,37 @@ fn full_store_fails_the_upload_and_serves_reads() {
     let mut pacer = CreditPacer::new(cluster.create_client(), &config, BUILD, Arc::default());
     // Logged pages do not count against the quota of extents.
     pacer.acquire(4 << 20).unwrap();
-    cluster.log.lock().is_full = true;
+    cluster.log.lock().full_nodes = (0..3).map(StoreNodeId).collect();
     assert!(matches!(
         pacer.acquire(64 << 20),
         Err(UploadError::StoreFull(_))
     ));
+}
+
+#[test]
+fn logged_pages_need_space_on_a_majority_of_the_replicas() {
+    let cluster = TestCluster::start(6);
+    let config = UploadConfig {
+        store_full_timeout: Duration::ZERO,
+        ..UploadConfig::default()
+    };
+    for (replica_count, max_full_count) in [(3, 1), (4, 1), (5, 2), (6, 2)] {
+        for full_count in [max_full_count, max_full_count + 1] {
+            let mut log = cluster.log.lock();
+            let replicas = (0..replica_count).map(StoreNodeId).collect();
+            log.map.placements.insert(BUILD.database, replicas);
+            log.full_nodes = (0..full_count).map(StoreNodeId).collect();
+            drop(log);
+            let mut pacer =
+                CreditPacer::new(cluster.create_client(), &config, BUILD, Arc::default());
+            let result = pacer.acquire(4 << 20);
+            assert_eq!(
+                matches!(result, Err(UploadError::StoreFull(_))),
+                full_count > max_full_count,
+                "replica_count={replica_count}, full_count={full_count}: {result:?}"
+            );
+        }
+    }
 }
 
 #[test]
