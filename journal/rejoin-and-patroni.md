@@ -23,6 +23,17 @@ Patroni also starts the *current* primary as a standby: after its own restart, a
 Always refusing would have left a cluster of one member without a server. Always accepting would discard commits with `synchronous_commit = local`, or WAL that an override has lost,
 which a start as the primary would keep. The start refuses only while the store has no successor and lacks some of this server's WAL. After a clean shutdown, it lacks none.
 
+A model that tested the first version found two more cases, which the start now refuses too:
+
+| Case | What the rejoin destroyed |
+|---|---|
+| A restore had reused the former primary's tablespace location. | The successor's files. The rejoin took their stamp for that of an older disk, as a standby does. |
+| A `cp -a` of the primary got `standby.signal`, as one creates a stock standby. | The tablespaces of the running original, to which the copy's links led. That server needed a restore. |
+
+A stamp cannot tell a data directory from its fresh copy. A lock on each directory would miss a stopped original, and its descriptor would keep the disk from being unmounted.
+Each start therefore records its path, and a refresh looks whether a data directory at that path has the same directories.
+A third guess was wrong: a rejoin does not discard a run that an override has lost entirely, because each start records its store LSN.
+
 ## Readiness
 
 Patroni's own `/primary` says that a member holds the leader key, also while that server cannot reach the store. `/ready/primary` needs the read lease, which a promotion waits out, so at most one server returns 200.

@@ -60,7 +60,7 @@ const PERMANENT_PATHS: [&str; 5] = [
 ];
 
 /// They describe this process, machine or run.
-const OMITTED_PATHS: [&str; 21] = [
+const OMITTED_PATHS: [&str; 22] = [
     CONTROL_FILE,
     "current_logfiles",
     crate::CONTINUE_TIMELINE_PATH,
@@ -68,6 +68,7 @@ const OMITTED_PATHS: [&str; 21] = [
     "pagestage/followed-history",
     "pagestage/followed-run",
     "pagestage/foreign-base-copy",
+    crate::last_location::RECORD_PATH,
     "pagestage/overlay",
     page_lsns::DIRECTORY,
     page_lsns::PENDING_DIRECTORY,

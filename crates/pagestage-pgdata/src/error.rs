@@ -75,6 +75,12 @@ pub enum Error {
          current disk, or use `pagestage postgres restore`"
     )]
     DirectoryOutdated(PathBuf),
+    #[error(
+        "directory {path:?} also belongs to the data directory {original:?}, of which this is a copy, \
+         and the standby would empty it; create a standby with `pagestage postgres restore --standby`, \
+         or remove that data directory if the server has moved"
+    )]
+    DirectoryShared { path: PathBuf, original: PathBuf },
     #[error("the disk or directory of {0:?} has been replaced under the running server")]
     DirectoryReplaced(PathBuf),
     #[error(

@@ -12,6 +12,7 @@ pub mod file_versions;
 mod followed_history;
 mod followed_run;
 mod key_files;
+pub mod last_location;
 pub mod layout;
 mod mark_scan;
 pub mod page_lsns;

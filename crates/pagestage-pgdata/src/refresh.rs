@@ -54,6 +54,7 @@ pub fn refresh_data_directory(
     version_name: &str,
 ) -> Result<()> {
     let (_, base_copy, configuration) = get_archives(snapshot, false)?;
+    crate::last_location::check_unshared(version_name)?;
     let directory = Path::new(".");
     let mapping = TablespaceMapping::read(directory)?.unwrap_or_default();
     mark_incomplete(Path::new(state_file::DIRECTORY))?;

@@ -37,6 +37,8 @@ pub enum Stage {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Step {
     ReportDivergence,
+    /// Fails unless each directory is from this server's last checkpoint, and of no other server.
+    CheckOwnership,
     WriteFile(StateFile),
     /// Removes what a refresh keeps and only a primary has.
     RemovePrimaryFiles,
@@ -160,6 +162,10 @@ impl StandbyState {
             && (control.base_copy.is_none() || !self.is_wal_stored(store))
         {
             return Err(Refusal::UnstoredChanges);
+        }
+        // A location with another stamp can be that of the successor. A repetition has fewer stamps.
+        if !self.run.is_standby {
+            steps.push(Step::CheckOwnership);
         }
         let run = RunState {
             checkpoint_lsn: store.lsn,

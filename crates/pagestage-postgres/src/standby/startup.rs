@@ -11,7 +11,7 @@ use pagestage_client::StoreClient;
 use pagestage_pgdata::start::standby::{Stage, StandbyState, StartingBase, Step, check_directory};
 use pagestage_pgdata::start::{StoreState, plan_start};
 use pagestage_pgdata::state_file::{self, RunState};
-use pagestage_pgdata::{FollowedHistory, FollowedRun, Snapshot, layout};
+use pagestage_pgdata::{FollowedHistory, FollowedRun, Snapshot, last_location, layout};
 use pagestage_proto::Lsn;
 use pgrx::pg_sys::ControlFileData;
 use pgrx::prelude::*;
@@ -118,6 +118,10 @@ impl<'a> StandbyStart<'a> {
             Step::ReportDivergence => log!(
                 "pagestage: the store has lost WAL that the standby may have received, or no longer lists its run"
             ),
+            Step::CheckOwnership => {
+                last_location::check_unshared(&tablespace::get_version_name())?;
+                disks::check_stamps()?
+            }
             Step::WriteFile(file) => file.write(Path::new(""))?,
             Step::RemovePrimaryFiles => remove_primary_files()?,
             Step::FetchReclaimedWal(wal_start) => self.fetch_reclaimed_wal(wal_start)?,

@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::sync::atomic::Ordering::SeqCst;
 
-use pagestage_pgdata::RunId;
 use pagestage_pgdata::stamps::{self, MountId, StampedDirectory, Stamps};
+use pagestage_pgdata::{RunId, last_location};
 use pgrx::PgXactCallbackEvent;
 use pgrx::pg_sys::Oid;
 use pgrx::prelude::*;
@@ -58,6 +58,7 @@ pub fn accept_directories() -> Result<()> {
         locations::mark_base_copy_foreign()?;
     }
     stamps.add_unlisted()?;
+    last_location::record_location();
     let mounts = &node::get_node().header.mounts;
     (stamps.list_directories()?.into_iter())
         .try_for_each(|directory| mounts.insert(&stamps, directory))

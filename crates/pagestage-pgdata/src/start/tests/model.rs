@@ -430,8 +430,9 @@ impl World {
                 }
                 RemoveSignalFile => directory.has_signal_file = false,
                 ResetAfterBaseCopy => unreachable!("the store has a base copy"),
-                ReportDivergence | RemovePrimaryFiles | CompareLastRecord(_) | CheckLocalFiles
-                | AcceptDirectories | CheckNewLocations | RemoveSlots | Reset => {}
+                ReportDivergence | CheckOwnership | RemovePrimaryFiles | CompareLastRecord(_)
+                | CheckLocalFiles | AcceptDirectories | CheckNewLocations | RemoveSlots | Reset => {
+                }
             }
             Ok(())
         };

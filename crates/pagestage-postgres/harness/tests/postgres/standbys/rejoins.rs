@@ -113,6 +113,57 @@ fn interrupted_rejoin_discards_the_commit_that_the_successor_lacks() -> Result<(
 }
 
 #[test]
+fn rejoin_keeps_a_location_that_the_successor_has_taken() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
+    let [store, disk] =
+        ["tablespace", "disk"].map(|name| testbed.server.get_directory().join(name));
+    fs::create_dir(&disk)?;
+    session.run_statement(&format!(
+        "CREATE TABLESPACE disk LOCATION '{}'",
+        disk.display()
+    ))?;
+    session.run_statement("CREATE TABLE local TABLESPACE disk AS TABLE items")?;
+    renew_base_copy(&mut session)?;
+    testbed.server.kill()?;
+    [store, disk].iter().try_for_each(fs::remove_dir_all)?;
+    let mut successor = Server::new(testbed.directory.get_path().join("successor"))?;
+    run_command(&mut testbed.create_restore_command(&successor))?;
+    successor.start()?;
+    (successor.connect()?).run_script("DELETE FROM local WHERE id = 1; CHECKPOINT")?;
+    successor.stop()?;
+
+    create_signal_file(&testbed.server)?;
+    let result = testbed.server.start();
+    successor.start()?;
+    assert_eq!(successor.connect()?.count_rows("local")?, ITEM_COUNT - 1);
+    assert_fails_with(result, "is not from the last checkpoint");
+    Ok(())
+}
+
+#[test]
+fn copy_of_a_primary_rejoins_only_after_the_removal_of_the_original() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
+    session.run_statement("CREATE UNLOGGED TABLE scratch AS SELECT 1")?;
+    testbed.server.stop()?;
+    // Its link to the store's tablespace leads to the original's directory.
+    let mut copy = copy_server(&testbed, "copy")?;
+    testbed.server.start()?;
+    create_signal_file(&copy)?;
+    assert_fails_with(copy.start(), "also belongs to the data directory");
+    testbed.server.stop()?;
+    testbed.server.start()?;
+    assert_eq!(testbed.connect()?.count_rows("scratch")?, 1);
+
+    testbed.server.stop()?;
+    let mut moved = copy_server(&testbed, "moved")?;
+    fs::remove_dir_all(testbed.server.get_data_directory())?;
+    create_signal_file(&moved)?;
+    moved.start()?;
+    assert_eq!(moved.connect()?.count_rows("items")?, ITEM_COUNT);
+    Ok(())
+}
+
+#[test]
 fn directory_without_a_run_does_not_become_a_standby() -> Result<()> {
     let mut testbed = Testbed::create("")?;
     create_signal_file(&testbed.server)?;

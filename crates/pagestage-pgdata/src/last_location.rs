@@ -1,0 +1,47 @@
+//! Keeps a copy of a data directory from emptying the directories that its links share with the
+//! original (S13). The stamps cannot tell the two apart, so each start records its own path.
+
+use std::ffi::OsStr;
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use crate::archive::WAL_DIRECTORY;
+use crate::stamps::StampedDirectory;
+use crate::{Error, Result, state_file};
+
+pub(crate) const RECORD_PATH: &str = "pagestage/last-location";
+
+/// Records the path of the working directory. A full disk must not fail a start, so it ignores errors.
+pub fn record_location() {
+    if let Ok(directory) = std::env::current_dir() {
+        let bytes = directory.as_os_str().as_bytes();
+        if !fs::read(RECORD_PATH).is_ok_and(|recorded| recorded == bytes) {
+            _ = fs::write(RECORD_PATH, bytes);
+        }
+    }
+}
+
+fn is_same_directory(first: &Path, second: &Path) -> bool {
+    let read_id = |path: &Path| (path.metadata().ok()).map(|data| (data.dev(), data.ino()));
+    read_id(first).is_some_and(|id| Some(id) == read_id(second))
+}
+
+/// Fails if the working directory is a copy of a data directory that still exists, and shares one of
+/// its directories. `version_name` is the subdirectory of each tablespace.
+pub fn check_unshared(version_name: &str) -> Result<()> {
+    let record = state_file::read_file(Path::new(RECORD_PATH))?.unwrap_or_default();
+    let (directory, original) = (Path::new("."), Path::new(OsStr::from_bytes(&record)));
+    if !original.is_absolute() || is_same_directory(directory, original) {
+        return Ok(());
+    }
+    let shared_path = (StampedDirectory::list_all(directory)?.into_iter())
+        .map(|stamped| stamped.get_path(version_name))
+        .chain([WAL_DIRECTORY.into()])
+        .find(|path| is_same_directory(path, &original.join(path)));
+    shared_path.map_or(Ok(()), |path| {
+        let original = original.into();
+        Err(Error::DirectoryShared { path, original })
+    })
+}
