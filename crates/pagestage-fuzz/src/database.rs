@@ -108,7 +108,7 @@ pub fn create_commands_target() -> Target {
         let replica = Replica::from_fixture(&fixture);
         for _ in 0..MAX_COMMAND_COUNT {
             let mut command = generate_value(input, &dictionary).unwrap();
-            if let Command::Append(request) = &mut command
+            if let Command::Append(request) | Command::VerifiedAppend(request) = &mut command
                 && input.take_index(4) < 3
                 && let Ok(log_end) = replica.database.get_log_end(request.writer)
             {

@@ -120,6 +120,16 @@ impl Record {
         (images.iter_mut()).chain(pages.iter_mut().map(|page| &mut page.image))
     }
 
+    /// Yields the record's page images.
+    pub fn iter_images(&self) -> impl Iterator<Item = &PageImage> {
+        let (images, pages): (&[PageImage], &[BuildPage]) = match self {
+            Self::WritePages { images, .. } => (images, &[]),
+            Self::BuildPages { pages, .. } => (&[], pages),
+            _ => (&[], &[]),
+        };
+        (images.iter()).chain(pages.iter().map(|page| &page.image))
+    }
+
     /// Returns an upper bound on the encoded size in bytes. It counts a compressed image as a whole
     /// page, so that it also bounds the work of applying the record.
     pub fn estimate_size(&self) -> usize {

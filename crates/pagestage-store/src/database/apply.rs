@@ -54,6 +54,9 @@ enum Rejection {
 
 type RecordResult = Result<(), Rejection>;
 
+/// Returns whether an image may be stored.
+type ImageCheck = fn(&PageImage) -> bool;
+
 impl State {
     /// Applies `command`, and adds the page images that it stores to `batch`.
     pub fn apply_command(&mut self, command: Command, batch: &mut ImageBatch) -> CommandResult {
@@ -83,7 +86,10 @@ impl State {
                 token,
                 expected_epoch,
             } => return self.attach_writer(writer, token, expected_epoch, None),
-            Command::Append(request) => return self.append_records(&request, batch),
+            Command::Append(request) => return self.append_records(&request, is_decodable, batch),
+            Command::VerifiedAppend(request) => {
+                return self.append_records(&request, PageImage::is_intact, batch);
+            }
             Command::AppendWithoutDigest {
                 database,
                 epoch,
@@ -187,7 +193,12 @@ impl State {
 
     /// Applies the records that follow the end of the log, if the request has the log's digest there
     /// (R1). One that ends earlier is left to its writer, which compares the digest in the reply.
-    fn append_records(&mut self, request: &AppendRequest, batch: &mut ImageBatch) -> CommandResult {
+    fn append_records(
+        &mut self,
+        request: &AppendRequest,
+        check: ImageCheck,
+        batch: &mut ImageBatch,
+    ) -> CommandResult {
         let AppendRequest {
             writer,
             start,
@@ -210,7 +221,7 @@ impl State {
             }
             log_end = position;
             for record in new_records {
-                self.append_record(record, batch)?;
+                self.append_record(record, check, batch)?;
                 log_end = log_end.add_record(record);
                 self.log_digest = log_end.digest;
             }
@@ -235,13 +246,18 @@ impl State {
         let duplicate_count =
             (expected_lsn.0.checked_sub(first_lsn.0)).ok_or(StoreError::LogGap { expected_lsn })?;
         (records.iter().skip(duplicate_count as usize))
-            .try_for_each(|record| self.append_record(record, batch))
+            .try_for_each(|record| self.append_record(record, is_decodable, batch))
     }
 
     /// Gives `record` the next LSN, or rejects it and ends the epoch.
-    fn append_record(&mut self, record: &Record, batch: &mut ImageBatch) -> Result<(), StoreError> {
+    fn append_record(
+        &mut self,
+        record: &Record,
+        check: ImageCheck,
+        batch: &mut ImageBatch,
+    ) -> Result<(), StoreError> {
         let lsn = self.last_lsn.next();
-        if let Err(rejection) = self.apply_record(lsn, record, batch) {
+        if let Err(rejection) = self.apply_record(lsn, record, check, batch) {
             let error = StoreError::RecordRejected {
                 lsn,
                 detail: rejection.to_string(),
@@ -255,10 +271,19 @@ impl State {
         Ok(())
     }
 
-    fn apply_record(&mut self, lsn: Lsn, record: &Record, batch: &mut ImageBatch) -> RecordResult {
+    fn apply_record(
+        &mut self,
+        lsn: Lsn,
+        record: &Record,
+        check: ImageCheck,
+        batch: &mut ImageBatch,
+    ) -> RecordResult {
         // A successor whose attach is lost may have reported this LSN (R14).
         if !self.lsn_grant.includes_lsn(lsn) {
             return Err(Rejection::LsnsExhausted);
+        }
+        if !record.iter_images().all(check) {
+            return Err(Rejection::CorruptImage);
         }
         match *record {
             Record::CreateRelation {
@@ -398,7 +423,6 @@ impl State {
         batch: &mut ImageBatch,
     ) -> RecordResult {
         check_fork(first.fork)?;
-        images.iter().try_for_each(check_image)?;
         let end_block =
             u32::try_from(u64::from(first.block.0) + images.len() as u64).map_err(|_| {
                 Rejection::BlockOverflow {
@@ -432,10 +456,7 @@ impl State {
         pages: &[BuildPage],
         batch: &mut ImageBatch,
     ) -> RecordResult {
-        for page in pages {
-            check_fork(page.fork)?;
-            check_image(&page.image)?;
-        }
+        pages.iter().try_for_each(|page| check_fork(page.fork))?;
         if let Some(build) = self.get_open_build(relation)?.map(Arc::make_mut) {
             pages
                 .iter()
@@ -571,6 +592,6 @@ fn check_fork(fork: Fork) -> RecordResult {
 
 /// Decompresses the image, so that a page that was damaged before its compression is not stored
 /// under a valid checksum. Later checks of a stored image rely on that checksum.
-fn check_image(image: &PageImage) -> RecordResult {
-    image.decompress().map(drop).ok_or(Rejection::CorruptImage)
+pub(crate) fn is_decodable(image: &PageImage) -> bool {
+    image.decompress().is_some()
 }

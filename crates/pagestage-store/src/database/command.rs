@@ -81,6 +81,8 @@ pub enum Command {
     },
     /// Sets or removes the quota, in bytes (Q5).
     SetQuota(Option<u64>),
+    /// [`Self::Append`] whose images the leader has decoded, so that no replica repeats that (W20).
+    VerifiedAppend(AppendRequest),
 }
 
 /// A compare-and-set of one extent's holders.

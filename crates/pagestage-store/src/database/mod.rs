@@ -57,6 +57,7 @@ use pagestage_proto::{
 };
 use parking_lot::Mutex;
 
+pub(crate) use self::apply::is_decodable;
 #[cfg(feature = "testing")]
 pub(crate) use self::checkpoint::read_checkpoint_lsn;
 pub use self::cold::RangeVersion;

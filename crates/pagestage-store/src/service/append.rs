@@ -9,10 +9,11 @@ use pagestage_proto::{
 };
 use pagestage_transport::{Connection, Identity, Waker, wait_readable};
 
+use super::verification::build_append_command;
 use super::{IDLE_TIMEOUT, REQUEST_TIMEOUT, SEND_TIMEOUT, Service, refuse_malformed};
 use crate::NodeError;
 use crate::authorization::{AnyRequest, authorize_request};
-use crate::database::{Command, Reply};
+use crate::database::Reply;
 
 /// Upper bound on the encoded size of an append command without its records.
 const COMMAND_HEADER_BYTES: usize = 48;
@@ -113,7 +114,7 @@ impl Service {
         let has_commit = has_record(|record| matches!(record, Record::CommitBuild { .. }));
 
         let mut data = Vec::with_capacity(COMMAND_HEADER_BYTES + size_bytes);
-        encode_into(&Command::Append(request), &mut data);
+        encode_into(&build_append_command(request), &mut data);
         // Raft keeps the buffer, and its memory limits count only the length.
         data.shrink_to_fit();
         replica.group.throttle.admit_append(data.len());

@@ -9,6 +9,7 @@ mod new_members;
 mod peer;
 mod session;
 mod space;
+mod verification;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -127,3 +127,38 @@ fn a_full_node_deletes_a_corrupt_copy_only_once_its_groups_have_leaders() {
     wait_until(|| (!has_corrupt_copy()).then_some(()).ok_or("the copy exists"));
     writer.verify_replicas(0..3);
 }
+
+/// W20. The small append is decoded by its connection's thread, and the large one by the pool.
+#[test]
+fn leader_rejects_a_page_that_changed_before_its_compression() {
+    let cluster = TestCluster::start(3);
+    for (database, page_count) in [(DatabaseId(0), 1), (DatabaseId(1), 100)] {
+        let mut writer = Writer::attach(&cluster, database);
+        let last_lsn = writer.append_pages(1);
+        let create_record = |block: u32| {
+            let mut image = PageImage::new(build_page(database, block).into());
+            if block == page_count {
+                image.data = build_page(database, 0).into();
+            }
+            image.compress(&mut PageCompressor::new(Codec::Zstd));
+            assert!(image.is_intact());
+            Record::WritePages {
+                relation: writer.relation,
+                fork: Fork::MAIN,
+                first_block: BlockNumber(block),
+                images: vec![image],
+            }
+        };
+        let records = Vec::from_iter((1..=page_count).map(create_record));
+        let result = writer.appender.append_records(records, TIMEOUT);
+        let expected_lsn = Lsn(last_lsn.0 + u64::from(page_count));
+        assert!(
+            matches!(
+                result,
+                Err(pagestage_client::ClientError::Store(StoreError::RecordRejected { lsn, .. }))
+                    if lsn == expected_lsn
+            ),
+            "{result:?}"
+        );
+    }
+}
