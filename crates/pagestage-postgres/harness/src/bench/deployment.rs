@@ -39,6 +39,8 @@ impl Configuration {
 
 pub struct Deployment {
     pub server: Server,
+    /// The processes of a store that runs on this machine.
+    pub store_pids: Vec<u32>,
     directory: RunDirectory,
 }
 
@@ -61,8 +63,12 @@ pub fn start_deployments(options: &BenchOptions) -> Result<Vec<Deployment>> {
         let Some(cluster) = &options.cluster else {
             let mut testbed = Testbed::create_with_checksums(&settings)?;
             testbed.start_server()?;
-            let (server, directory) = (testbed.server, testbed.directory);
-            return Ok(Deployment { server, directory });
+            let nodes = testbed.cluster.list_store_nodes().into_iter();
+            return Ok(Deployment {
+                store_pids: (nodes.filter_map(|node| testbed.cluster.get_pid(node))).collect(),
+                server: testbed.server,
+                directory: testbed.directory,
+            });
         };
         let database = next_database;
         next_database += 1;
@@ -86,7 +92,11 @@ impl Deployment {
         let directory = RunDirectory::create()?;
         let server = Server::initialize_with_checksums(directory.get_path().join("server"))?;
         server.append_settings(settings)?;
-        Ok(Self { server, directory })
+        Ok(Self {
+            server,
+            store_pids: Vec::new(),
+            directory,
+        })
     }
 
     pub fn create_stock(settings: &str) -> Result<Self> {

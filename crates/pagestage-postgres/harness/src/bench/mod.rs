@@ -1,6 +1,7 @@
 //! Compares index rebuilds, queries and bulk operations in the store with stock PostgreSQL.
 
 pub mod backup;
+mod bulk_writes;
 mod deployment;
 mod machine;
 pub mod night;
@@ -65,7 +66,7 @@ pub struct BenchOptions {
 
 #[derive(Clone, clap::Args)]
 struct DatasetOptions {
-    /// Rows of the spatial table, and of the tables of `--operations load,scans`.
+    /// Rows of the spatial table, and of the tables of `--operations load,scans,parallel-load,updates`.
     #[arg(long, default_value_t = 2_000_000, value_parser = clap::value_parser!(u32).range(1000..))]
     places: u32,
     /// Rows of the vector table.
@@ -109,7 +110,7 @@ pub fn run_bench(options: &BenchOptions) -> Result<()> {
     }
     for &operation in operations {
         report.measure_case(&format_value(operation), options.repeats, |column| {
-            operation.measure(&mut deployments[column].server, options)
+            operation.measure(&mut deployments[column], options)
         })?;
     }
     report.print_table();

@@ -4,8 +4,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, ensure};
 
+use super::deployment::Deployment;
 use super::partitions::PartitionOptions;
-use super::{BenchOptions, Figures, format_value};
+use super::{BenchOptions, Figures, bulk_writes, format_value};
 use crate::{Pgbench, Server, Session};
 
 const COMMIT_INTERVAL: Duration = Duration::from_secs(4);
@@ -18,7 +19,8 @@ const REDO_PASS_COUNT: u32 = 3;
 const SUM_IDS: &str = "SELECT sum(id) FROM events";
 
 /// The start of a query for the rows of `events`. The arguments of the function follow.
-const EVENT_ROWS: &str = "SELECT id, md5(id::text) AS name, random() AS weight, 0 AS update_count,
+pub(super) const EVENT_ROWS: &str =
+    "SELECT id, md5(id::text) AS name, random() AS weight, 0 AS update_count,
     'a description that all rows have in common' AS description FROM generate_series";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -27,6 +29,10 @@ pub enum Operation {
     Commits,
     /// COPY into a new table, its first scan and its first VACUUM.
     Load,
+    /// COPY into one table from four sessions, beside single-row commits.
+    ParallelLoad,
+    /// Single-row updates at random positions of a table.
+    Updates,
     /// Sequential, index and bitmap scans, ANALYZE, and VACUUM after scattered deletions.
     Scans,
     /// A scan of vectors that are stored in a TOAST table.
@@ -38,15 +44,27 @@ pub enum Operation {
 }
 
 impl Operation {
-    pub(super) fn measure(self, server: &mut Server, options: &BenchOptions) -> Result<Figures> {
+    pub(super) fn measure(
+        self,
+        deployment: &mut Deployment,
+        options: &BenchOptions,
+    ) -> Result<Figures> {
+        let (server, store_pids) = (&mut deployment.server, &deployment.store_pids);
+        let row_count = options.dataset.places;
         let mut run = Run {
             session: server.connect()?,
             figures: Figures::new(),
         };
         match self {
             Self::Commits => run.measure_commits(server)?,
-            Self::Load => run.measure_load(server, options.dataset.places)?,
-            Self::Scans => run.measure_scans(options.dataset.places)?,
+            Self::Load => run.measure_load(server, row_count)?,
+            Self::ParallelLoad => {
+                run.figures = bulk_writes::measure_load(server, store_pids, row_count)?
+            }
+            Self::Updates => {
+                run.figures = bulk_writes::measure_updates(server, store_pids, row_count)?
+            }
+            Self::Scans => run.measure_scans(row_count)?,
             Self::Toast => run.measure_toast()?,
             Self::Partitions => run.measure_partitions(&options.partitions)?,
             Self::Redo => run.measure_redo(server)?,
@@ -241,6 +259,6 @@ impl Run {
     }
 }
 
-fn sum_up_to(last_id: u32) -> i64 {
+pub(super) fn sum_up_to(last_id: u32) -> i64 {
     i64::from(last_id) * (i64::from(last_id) + 1) / 2
 }
