@@ -59,7 +59,7 @@ impl LogAppender {
         client.set_timeout(Some(LEADER_LOOKUP_TIMEOUT));
         Self {
             client,
-            compressor: LogCompressor::new(Codec::default()),
+            compressor: LogCompressor::new(Codec::default(), None),
             database: writer.database,
             log: SubmittedLog::new(writer, last_lsn),
             submitted_lsn: last_lsn,
@@ -77,7 +77,7 @@ impl LogAppender {
 
     /// Changes the codec of the page images that are submitted from now on.
     pub fn set_codec(&mut self, codec: Codec) {
-        self.compressor = LogCompressor::new(codec);
+        self.compressor = LogCompressor::new(codec, None);
     }
 
     /// Returns the LSN up to which the store has acknowledged all records.
@@ -113,8 +113,9 @@ impl LogAppender {
 
     /// Compresses the images of `records`, gives the records the next LSNs, starts to send them
     /// without blocking, and returns the last LSN. Each must be smaller than [`MAX_APPEND_BYTES`].
-    pub fn submit_records(&mut self, mut records: Vec<Record>) -> Lsn {
-        self.compressor.compress_records(&mut records);
+    pub fn submit_records(&mut self, records: Vec<Record>) -> Lsn {
+        self.compressor.push_batch(records);
+        let records = self.compressor.wait_for_batch().unwrap_or_default();
         if self.in_flight.is_empty() && self.leader.is_some() {
             self.record_progress();
         }

@@ -28,6 +28,7 @@ pub use client::StoreClient;
 pub use config::ClientConfig;
 pub use error::ClientError;
 pub use job::{Exchange, JobChannel, generate_builder_key};
+pub use log_compression::LogCompressor;
 pub use pagestage_transport::{
     NameResolver, SystemResolver, TlsConfig, TlsCredentials, Waker, get_boot_time,
 };

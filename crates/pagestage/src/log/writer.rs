@@ -6,8 +6,8 @@ use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use pagestage_client::{ClientError, LogAppender, Waker};
-use pagestage_proto::{DecodeError, Record};
+use pagestage_client::{ClientError, LogAppender, LogCompressor, Waker};
+use pagestage_proto::{Codec, DecodeError, Record};
 
 use super::NodeLog;
 use super::reader::LogReader;
@@ -39,7 +39,8 @@ impl LogWriter {
     /// `filter_record` sees each record before it is sent, in LSN order.
     pub(crate) fn start(
         log: &NodeLog,
-        appender: LogAppender,
+        mut appender: LogAppender,
+        codec: Codec,
         filter_record: impl FnMut(&mut Record) + Send + 'static,
     ) -> io::Result<Self> {
         let reader = LogReader::open(log.clone(), appender.get_durable_lsn());
@@ -49,6 +50,9 @@ impl LogWriter {
             threads: Vec::new(),
         };
         let waker = Waker::new()?;
+        // The appender would wait for the compression, and receive no acknowledgement meanwhile.
+        appender.set_codec(Codec::None);
+        let compressor = LogCompressor::new(codec, Some(waker.clone()));
         let (requests, request_receiver) = mpsc::sync_channel(1);
         let notifier = AppendNotifier {
             waker: waker.clone(),
@@ -56,7 +60,9 @@ impl LogWriter {
         };
         let failure = Arc::clone(&writer.failure);
         writer.spawn_thread("log-writer", move |log| {
-            if let Err(error) = send_records(log, reader, appender, &notifier, filter_record) {
+            if let Err(error) =
+                send_records(log, reader, compressor, appender, &notifier, filter_record)
+            {
                 tracing::error!(%error, "the log writer has stopped");
                 failure.get_or_init(|| error);
             }
@@ -116,17 +122,22 @@ struct AppendNotifier {
 fn send_records(
     log: &NodeLog,
     mut reader: LogReader,
+    mut compressor: LogCompressor,
     mut appender: LogAppender,
     notifier: &AppendNotifier,
     mut filter_record: impl FnMut(&mut Record),
 ) -> Result<(), LogWriterError> {
-    let can_submit = |appender: &LogAppender| {
-        appender.count_in_flight_batches() < MAX_IN_FLIGHT_BATCHES && log.has_unread_record()
+    let can_submit = |compressor: &LogCompressor, appender: &LogAppender| {
+        let batch_count = compressor.count_batches() + appender.count_in_flight_batches();
+        batch_count < MAX_IN_FLIGHT_BATCHES && log.has_unread_record()
     };
     while !log.is_closed() {
-        if can_submit(&appender) {
+        if can_submit(&compressor, &appender) {
             let mut batch = reader.read_batch()?;
             batch.iter_mut().for_each(&mut filter_record);
+            compressor.push_batch(batch);
+        }
+        while let Some(batch) = compressor.pop_finished_batch() {
             pagestage_fault::hit("log.writer.before_submit");
             appender.submit_records(batch);
         }
@@ -139,7 +150,7 @@ fn send_records(
         }
         // Read first: a record that arrives after `can_submit` must cause a wake-up.
         let is_drained = !log.has_unread_record();
-        let timeout = if can_submit(&appender) {
+        let timeout = if can_submit(&compressor, &appender) {
             Duration::ZERO
         } else {
             if is_drained {

@@ -304,15 +304,15 @@ impl Core {
         client.set_name_resolver(node.store_addresses.clone());
         client.set_descriptor_reclaimer(|| DescriptorBudget::get_current().release_descriptor());
         let mut filter = LateRecordFilter::new(&node.catalog, &relations);
-        let mut appender = LogAppender::new(&client, writer, last_lsn);
-        appender.set_codec(node.config.log.codec);
+        let appender = LogAppender::new(&client, writer, last_lsn);
         let submitted_log = appender.get_submitted_log();
-        let log_writer = LogWriter::start(&node.log, appender, move |record| {
-            filter.filter_record(record)
-        })
-        .map_err(|error| Error::NodeStopped {
-            detail: format!("cannot start the log writer: {error}"),
-        })?;
+        let log_writer =
+            LogWriter::start(&node.log, appender, node.config.log.codec, move |record| {
+                filter.filter_record(record)
+            })
+            .map_err(|error| Error::NodeStopped {
+                detail: format!("cannot start the log writer: {error}"),
+            })?;
         let registry = Mutex::new(registry);
         Ok((
             Self {
