@@ -66,7 +66,7 @@ pub use config::{
 };
 pub use error::{Error, ErrorKind, HostError, Result};
 pub use fault_points::{PROCESS_FAULT_POINTS, SERVICE_FAULT_POINTS};
-pub use log::{FAULT_POINTS as LOG_FAULT_POINTS, LogConfig};
+pub use log::{FAULT_POINTS as LOG_FAULT_POINTS, LogConfig, WritePacer};
 pub use manager::{
     Build, BuildWorker, OVERLAY_FILE_NAME, ReadOnlyConfig, ReadOnlyNode, ReadOnlyService,
     ReadOnlyStatistics, Replayer, RetainedFiles, StorageManager, StoredRelation,

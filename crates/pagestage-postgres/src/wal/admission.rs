@@ -4,9 +4,9 @@
 //! The server does that before it locks a buffer for a write and before it starts a truncation. Their
 //! records then fit even if the store has become unavailable.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 
-use pagestage::{Persistence, SpaceState, StorageManager};
+use pagestage::{Persistence, SpaceState, StorageManager, WritePacer};
 use pgrx::pg_sys::{RelFileLocator, WaitEventIO};
 use pgrx::prelude::*;
 
@@ -27,6 +27,7 @@ unsafe extern "C" {
 thread_local! {
     /// Whether the server has already obtained admission for this process's next page write.
     static IS_WRITE_ADMITTED: Cell<bool> = const { Cell::new(false) };
+    static PACER: RefCell<WritePacer> = RefCell::default();
 }
 
 pub fn install_hook() {
@@ -73,6 +74,9 @@ pub unsafe extern "C-unwind" fn admit_write(locator: RelFileLocator, should_wait
         let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_WRITE);
         wait_for_wal(&manager).or_raise();
         wait_for_headroom(&manager).or_raise();
+    } else {
+        let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_WRITE);
+        PACER.with_borrow_mut(|pacer| manager.pace_bulk_write(pacer));
     }
     IS_WRITE_ADMITTED.set(should_wait || manager.has_log_space(HEADROOM_PAGE_COUNT).or_raise());
     IS_WRITE_ADMITTED.get()

@@ -7,6 +7,7 @@
 
 mod chunks;
 mod config;
+mod pacing;
 mod reader;
 mod sequence;
 #[cfg(test)]
@@ -29,6 +30,8 @@ use pagestage_shmem::{
 
 use self::chunks::{ChunkLayout, ChunkPool};
 pub use self::config::LogConfig;
+use self::pacing::PacingState;
+pub use self::pacing::WritePacer;
 use self::sequence::{Sequence, SequenceLayout};
 pub(crate) use self::writer::LogWriter;
 
@@ -79,6 +82,7 @@ shared_struct! {
         /// The first position that the log writer has not read.
         read_position: AtomicU64,
         durable_lsn: AtomicU64,
+        pacing: CacheAligned<PacingState>,
         became_durable: [Event; DURABILITY_EVENT_COUNT],
     }
 }
@@ -278,6 +282,9 @@ impl NodeLog {
     /// Waits until the store has acknowledged `lsn`. After [`LogError::Closed`] the outcome is unknown.
     pub(crate) fn wait_until_durable(&self, lsn: Lsn, timeout: Duration) -> Result<(), LogError> {
         let is_durable = || self.get_durable_lsn() >= lsn;
+        if !is_durable() {
+            self.state.pacing.record_wait();
+        }
         if !self
             .state
             .get_durability_event(lsn)

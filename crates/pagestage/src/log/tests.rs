@@ -41,12 +41,12 @@ fn open_log(region: &Region) -> (NodeLog, ProcessHandle, LogReader) {
     (log.clone(), process, LogReader::open(log, BASE_LSN))
 }
 
-fn create_log() -> (NodeLog, ProcessHandle, LogReader) {
+pub(super) fn create_log() -> (NodeLog, ProcessHandle, LogReader) {
     open_log(&Region::create_memfd("test", REGION_SIZE).unwrap().0)
 }
 
 /// Returns record number `index` of `writer`, which has one to three pages.
-fn create_record(writer: u64, index: u32) -> Record {
+pub(super) fn create_record(writer: u64, index: u32) -> Record {
     let create_image =
         |offset| PageImage::new(vec![(writer as u32 + index + offset) as u8; PAGE_SIZE].into());
     Record::WritePages {
@@ -60,7 +60,7 @@ fn create_record(writer: u64, index: u32) -> Record {
     }
 }
 
-fn append_record(log: &NodeLog, process: &ProcessHandle, record: &Record) -> Lsn {
+pub(super) fn append_record(log: &NodeLog, process: &ProcessHandle, record: &Record) -> Lsn {
     log.append(process, LogClass::Foreground, record, TIMEOUT)
         .unwrap()
 }

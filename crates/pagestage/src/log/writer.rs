@@ -4,12 +4,13 @@ use std::io;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pagestage_client::{ClientError, LogAppender, LogCompressor, Waker};
 use pagestage_proto::{Codec, DecodeError, Record};
 
 use super::NodeLog;
+use super::pacing::LatencyTracker;
 use super::reader::LogReader;
 
 /// Group commit: while this many batches await acknowledgement, new records accumulate into one.
@@ -131,6 +132,7 @@ fn send_records(
         let batch_count = compressor.count_batches() + appender.count_in_flight_batches();
         batch_count < MAX_IN_FLIGHT_BATCHES && log.has_unread_record()
     };
+    let mut latency = LatencyTracker::default();
     while !log.is_closed() {
         if can_submit(&compressor, &appender) {
             let mut batch = reader.read_batch()?;
@@ -139,7 +141,8 @@ fn send_records(
         }
         while let Some(batch) = compressor.pop_finished_batch() {
             pagestage_fault::hit("log.writer.before_submit");
-            appender.submit_records(batch);
+            let submission_time = Instant::now();
+            latency.record_submission(appender.submit_records(batch), submission_time);
         }
         if !reader.has_unacknowledged_record() {
             // Sleeping on the futex itself saves an idle log the thread switch through `waker`.
@@ -166,6 +169,7 @@ fn send_records(
             }
             pagestage_fault::hit("log.writer.before_acknowledge");
             reader.acknowledge(durable_lsn);
+            latency.record_acknowledgement(&log.state.pacing, durable_lsn, Instant::now());
         }
     }
     Ok(())

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use pagestage_proto::RelationId;
 
 use super::{Attachment, StorageManager};
+use crate::WritePacer;
 
 impl StorageManager {
     /// Returns whether this process builds `relation` while the node serves queries. A host should
@@ -12,6 +13,13 @@ impl StorageManager {
     pub fn is_building_beside_queries(&self, relation: RelationId) -> bool {
         self.inner.node.load.is_present.load(Relaxed) != 0
             && self.inner.joined_builds.lock().contains(&relation)
+    }
+
+    /// Precedes a write to a permanent relation. While other calls wait for the log, it delays a
+    /// process that writes faster than the store acknowledges (W22). It does not wait through an
+    /// outage.
+    pub fn pace_bulk_write(&self, pacer: &mut WritePacer) {
+        pacer.wait_for_old_records(&self.inner.node.log);
     }
 
     /// Sets whether this attachment does maintenance that no query waits for, such as a vacuum. Its
