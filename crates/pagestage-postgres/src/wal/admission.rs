@@ -19,6 +19,9 @@ use crate::shared::{node, read_only, relation};
 /// is one record, and commits queue behind it.
 const MAX_HINT_BACKLOG_RECORD_COUNT: u64 = 128;
 
+/// Unwritten WAL beyond which a process that writes a page wakes the WAL writer.
+const MAX_UNWRITTEN_WAL_BYTES: u64 = 128 << 10;
+
 unsafe extern "C" {
     /// From `storage/bufmgr.h`.
     static mut discard_hint_hook: Option<unsafe extern "C-unwind" fn(pg_sys::Oid) -> bool>;
@@ -75,11 +78,26 @@ pub unsafe extern "C-unwind" fn admit_write(locator: RelFileLocator, should_wait
         wait_for_wal(&manager).or_raise();
         wait_for_headroom(&manager).or_raise();
     } else {
+        request_wal_write();
         let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_WRITE);
         PACER.with_borrow_mut(|pacer| manager.pace_bulk_write(pacer));
     }
     IS_WRITE_ADMITTED.set(should_wait || manager.has_log_space(HEADROOM_PAGE_COUNT).or_raise());
     IS_WRITE_ADMITTED.get()
+}
+
+/// Keeps a load's WAL from collecting in the server's buffers. The next commit would otherwise wait
+/// until all of it has been written and shipped.
+fn request_wal_write() {
+    let written_end = node::get_node().header.wal.get_written_end();
+    // SAFETY: the latch is null or in shared memory, and any process may set it.
+    unsafe {
+        let latch = (&raw const (*pg_sys::ProcGlobal).walwriterLatch).read_volatile();
+        if !latch.is_null() && pg_sys::GetXLogInsertRecPtr() > written_end + MAX_UNWRITTEN_WAL_BYTES
+        {
+            pg_sys::SetLatch(latch);
+        }
+    }
 }
 
 /// Precedes a logged change that is consistent with any earlier state of the WAL.
