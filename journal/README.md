@@ -13,6 +13,7 @@ so `git grep -l WORD journal/bugs` finds the reports on a subject. [Known issues
 - [How an eviction, an open segment and a deletion are ordered](eviction-handles-and-unlink.md)
 - [One budget for a process's file descriptors](descriptor-budget.md)
 - [The node's log in shared memory](node-log.md)
+- [Commits beside a load, and where a loaded byte goes](log-pipeline.md)
 - [A buffer pool whose users can be killed](buffer-pool.md)
 - [Buffered, direct or mapped staging files](staging-io.md)
 - [Reserving and returning staging space](staging-backlog.md)

@@ -81,6 +81,9 @@ static PUBLISH_MODE: GucSetting<PublishModeSetting> =
     GucSetting::<PublishModeSetting>::new(PublishModeSetting::Streamed);
 /// Off, because every standby would fetch every index (journal/standbys.md).
 static WARM_NEW_INDEXES: GucSetting<bool> = GucSetting::<bool>::new(false);
+/// It halves the latency of commits beside a load. Off, because that load loses a third of its rate.
+/// Turn it on for a load beside commits that matter more (journal/log-pipeline.md).
+pub static PACE_BULK_WRITES: GucSetting<bool> = GucSetting::<bool>::new(false);
 static CLUSTER: TextSetting = TextSetting::new(None);
 static TLS_CERTIFICATE: TextSetting = TextSetting::new(None);
 static TLS_PRIVATE_KEY: TextSetting = TextSetting::new(None);
@@ -136,6 +139,14 @@ pub fn define_settings() {
         &MIN_BTREE_BUILD_WORKERS,
         0,
         i32::MAX,
+        GucContext::Userset,
+        GucFlags::empty(),
+    );
+    GucRegistry::define_bool_guc(
+        c"pagestage.pace_bulk_writes",
+        c"Slows a process that writes many pages while others wait for their commits.",
+        c"",
+        &PACE_BULK_WRITES,
         GucContext::Userset,
         GucFlags::empty(),
     );

@@ -13,7 +13,7 @@ use pgrx::prelude::*;
 use crate::error::OrRaise;
 use crate::shared::interrupt::WaitEvent;
 use crate::shared::wal_progress::HEADROOM_PAGE_COUNT;
-use crate::shared::{node, read_only, relation};
+use crate::shared::{node, read_only, relation, settings};
 
 /// Unacknowledged records in the node's log beyond which hint bits dirty no page. An evicted page
 /// is one record, and commits queue behind it.
@@ -79,8 +79,10 @@ pub unsafe extern "C-unwind" fn admit_write(locator: RelFileLocator, should_wait
         wait_for_headroom(&manager).or_raise();
     } else {
         request_wal_write();
-        let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_WRITE);
-        PACER.with_borrow_mut(|pacer| manager.pace_bulk_write(pacer));
+        if settings::PACE_BULK_WRITES.get() {
+            let _event = WaitEvent::report(WaitEventIO::WAIT_EVENT_DATA_FILE_WRITE);
+            PACER.with_borrow_mut(|pacer| manager.pace_bulk_write(pacer));
+        }
     }
     IS_WRITE_ADMITTED.set(should_wait || manager.has_log_space(HEADROOM_PAGE_COUNT).or_raise());
     IS_WRITE_ADMITTED.get()
