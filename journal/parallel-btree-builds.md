@@ -36,6 +36,9 @@ One otherwise idle 32-core VM ran the server and the store, without link-time op
 
 The first run of both servers wrote its pages slowly, as the first GiST build on such a VM did. Memory that the VM touches for the first time is the likely cause, which was not checked.
 
+The shipped build then rebuilt 20 million rows from a new seed in 3.14, 3.30 and 3.32 s, against the unpatched server's 16.3, 14.1 and 13.7 s. Its scan took 0.61 to 0.68 s, its pages 0.78 to 0.85 s, and its publish 1.55 to 1.84 s.
+The unpatched server scanned, sorted and wrote in 7.4 to 10.3 s with 8 processes, and validated in about 6 s. More memory would have given it 16 processes, which was not measured.
+
 ## The roofline
 
 A profile of a build on a loaded machine had about 1.3 us of CPU time per row in all processes together. The sort's comparisons were its largest item, at 11%.
