@@ -25,13 +25,13 @@ Queries use the predecessor until the switch, so both indexes are cached for a w
 ## Results
 
 `page_cache::rebuilds` has a table of 5,334 pages and a full cache of 768. The old index has other page boundaries, and an eleventh of its rows are deleted.
-Before the rebuild, every query hits. The table's scan read each uncached page once.
+Before the rebuild, at least 98% of the reads hit. The table's scan read each uncached page once.
 
 | Hot set | Hit rate of the first queries after `REINDEX CONCURRENTLY` |
 |---|---|
 | B-tree, one range | 1.00; the same with a blocking `REINDEX` and with a builder |
 | B-tree, skewed keys | 0.98 |
-| B-tree, 200 scattered keys | 0.96 |
+| B-tree, 200 scattered keys | 0.95 to 0.97 |
 | GiST, one region, index-only scans | 0.99 |
 | GiST, four thin strips | 0.84 to 0.85 |
 | SP-GiST, one region, index-only scans | 0.80 to 0.86 |
