@@ -64,7 +64,7 @@ That rule matters only for two processes with one node id, which the simulator l
 - A disk from before an override waited for a leader of the later history, which needed its vote. It now joins a history that has committed, if that includes its log or has a voter in each majority. This also ended the stall of a node that had missed an override.
 - An empty disk waited for a dead node that the planner had just added to the placement, and for a removed node that `members` still listed.
 - After an interrupted override during a move, a replica that was catching up named no missing peer, so it refused the next override. It now names the voters in other histories.
-- A dead node plus a backup from a fork that was later abandoned still needs an override (one of 50,000 schedules). Returning to an earlier history without a leader could revive a lost one, so the last phase leaves such backups out.
+- A dead node plus a backup from a fork that was later abandoned still needs an override (one of 50,000 schedules). Returning to an earlier history without a leader could revive a lost one, so the stall remains. The last phase first left such backups out, which also hid them from the safety checks. It now restores them and permits an override, and a scripted schedule shows the stall.
 - A delayed answer with an override forked a group that had had a leader since.
 - A crash between the first two writes of a start stored the replayed index with the old configuration, and the next replay skipped a change of the members. Earlier releases have that bug. It showed only now, because `raft` refuses to leave a joint configuration that it has not entered.
 

@@ -14,4 +14,4 @@ A persisted witness record fails likewise if the witness also restarts: it may h
 
 **Tests.** `an_operator_ends_the_stall_of_one_dead_node_and_one_crash` and `a_witness_vouches_for_one_restart_only` assert the stall and its remedies.
 
-**Later.** The proof holds only for three voters. [Four or six](../even-voter-counts.md) survive these failures, which the scenario `dead_node_and_crash` now requires.
+**Later.** The proof holds only for three voters. [Four or six](../even-voter-counts.md) survive these failures, which the scenario `dead_node_and_crash` requires. Its cases with three voters are expected failures.

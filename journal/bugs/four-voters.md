@@ -17,4 +17,4 @@ leave one complete copy. Joint consensus still needs the old majority, and a sto
 the dead voter and a second old one are that majority. So only an override can continue without them, at the risk of acknowledged entries. Joint consensus would survive
 the loss of the old replica and the new one, as in one zone. It was not built: it changes the stored configuration, and the quarantine and the witness assume one set of voters.
 
-**Later.** [Joint consensus](../even-voter-counts.md) closed the window for a zone. Two dead nodes of three old voters remain a limit, which six voters survive (`second_failure_during_move`).
+**Later.** [Joint consensus](../even-voter-counts.md) closed the window for a zone. Two dead nodes of three old voters remain a limit, which six voters survive (`second_failure_during_move` runs both).

@@ -114,13 +114,15 @@ def test_full_disk_loses_witness(testbed, is_control):
     assert_correct(is_readable and has_leader, f"store-1 exited with {exit_code}; problems: {store.list_problems()}")
 
 
-def test_full_disk_restart_stalls_new_database(testbed, is_control):
+@pytest.mark.parametrize("voter_count", [pytest.param(3, marks=[pytest.mark.duration(90), pytest.mark.known_issue]), 4])
+def test_full_disk_restart_stalls_new_database(testbed, is_control, voter_count):
     """Another program fills the disk of node 1, a database is created, and node 2 dies. The operator stops node 1 with
-    SIGTERM, frees its disk, and starts it. Three of four voters must then serve the new database. The control frees
+    SIGTERM, frees its disk, and starts it. The voters that run must then serve the new database. The control frees
     the disk without the restart.
     """
-    store, volume = start_with_small_disk_of_node_1(testbed, 4)
-    store.add_extra_voters(4)
+    store, volume = start_with_small_disk_of_node_1(testbed, voter_count)
+    if voter_count > 3:
+        store.add_extra_voters(voter_count)
     for database, relation, page_count in [(0, 1, 8), (0, 2, 1200), (1, 1, 8)]:
         if database == 1:
             store.spawn_compute(1)

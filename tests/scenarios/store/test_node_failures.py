@@ -88,13 +88,15 @@ def test_dead_bystander_stalls_metadata(testbed, is_control, is_added):
 
 
 @pytest.mark.parametrize("is_witness_restarted", [False, True], ids=["crash", "witness_restart"])
-def test_dead_node_and_crash(testbed, is_control, is_witness_restarted):
-    """One of four voters is dead, and another crashes. With `is_witness_restarted` it stops cleanly instead, and a
-    third one then restarts. The three that run must accept writes. The control has one clean restart only.
+@pytest.mark.parametrize("voter_count", [pytest.param(3, marks=[pytest.mark.duration(75), pytest.mark.known_issue]), 4])
+def test_dead_node_and_crash(testbed, is_control, voter_count, is_witness_restarted):
+    """One voter is dead, and another crashes. With `is_witness_restarted` it stops cleanly instead, and a third one
+    then restarts. The voters that run must accept writes. The control has one clean restart only.
     """
-    store = testbed.create_store(4, RETAINED_LOG_SETTINGS)
+    store = testbed.create_store(voter_count, RETAINED_LOG_SETTINGS)
     compute = store.start_with_remote_compute(database=1)
-    store.add_extra_voters(4)
+    if voter_count > 3:
+        store.add_extra_voters(voter_count)
     store.stop_node(2)
     compute.import_relation(1, 1, write_random_pages(testbed.root / "pages", 1), timeout_s=90).require_success()
     store.stop_node(1, signal.SIGTERM if is_control or is_witness_restarted else signal.SIGKILL)

@@ -212,14 +212,25 @@ def assert_import_succeeds(store, compute, leader):
     assert_correct(result.exit_code == 0, f"voters={get_voters(store, leader)}; import: {result}")
 
 
-def test_second_failure_during_move(testbed, is_control):
-    """A second node is lost after a replacement was promoted and before the dead voter is removed. A database with
-    six voters must accept writes. The control loses the second node after the removal.
+@pytest.mark.parametrize(
+    "voter_count",
+    [pytest.param(3, marks=[pytest.mark.duration(80), pytest.mark.known_issue(is_timing_dependent=True)]), 6],
+)
+def test_second_failure_during_move(testbed, is_control, voter_count):
+    """A second node is lost after a replacement was promoted and before the dead voter is removed. The database must
+    accept writes. The control loses the second node after the removal.
     """
-    store = testbed.create_store(9, {**RETAINED_LOG_SETTINGS, "replication.node_timeout": "3s"}, zones="abc" * 3)
+    settings = {**RETAINED_LOG_SETTINGS, "replication.node_timeout": "3s"}
+    # With six nodes, the metadata group has five voters and survives both failures.
+    store = (
+        testbed.create_store(6, settings) if voter_count == 3 else testbed.create_store(9, settings, zones="abc" * 3)
+    )
     compute = store.start_with_remote_compute(database=1)
     import_page(compute, 1, timeout_s=90).require_success()
-    store.add_extra_voters(6)
+    if voter_count == 3:
+        store.wait_until_healthy(90)
+    else:
+        store.add_extra_voters(voter_count)
     group = store.get_group("database 1")
     first_node, second_node, *_ = (node for node in group["replicas"] if node != group["leader"])
     store.stop_node(first_node)

@@ -309,20 +309,31 @@ impl World {
         let survives_disk = 2 * voters.iter().filter(is_live).count() > voters.len()
             || dead_nodes.iter().all(|node| voters.contains(node));
         self.damaged_node = None;
-        // A disk from a fork that was abandoned needs an override, as any interrupted override can.
-        let checker = &self.checker;
-        self.nodes[node].backups.retain(|backup| {
-            backup.logs.iter().all(|(group, log)| {
-                let history = log.state.clone().get_history_mut().get_id();
-                (checker.get_latest_voters(*group)).is_none_or(|(latest, _)| history <= latest)
-            })
-        });
+        let mut has_operator = false;
         match [Fault::Crash, Fault::EmptyDisk, Fault::RestoreDisk].choose(&mut self.rng) {
-            Some(&fault) if fault != Fault::Crash && survives_disk => self.damage_disk(node, fault),
+            Some(&fault) if fault != Fault::Crash && survives_disk => {
+                self.damage_disk(node, fault);
+                // A known issue: a backup from an abandoned fork can need an override.
+                has_operator = self.has_abandoned_fork(node);
+            }
             _ => self.crash_node(node),
         }
         self.counts.second_failures += 1;
-        self.wait_until("a second failure", false, |world| {
+        self.check_second_failure(has_operator)
+    }
+
+    /// Returns whether the disk of `node` has a history that is later than each one that has committed.
+    fn has_abandoned_fork(&self, node: usize) -> bool {
+        self.nodes[node].disk.logs.iter().any(|(group, log)| {
+            let history = log.state.clone().get_history_mut().get_id();
+            (self.checker.get_latest_voters(*group)).is_some_and(|(latest, _)| history > latest)
+        })
+    }
+
+    /// Waits until each database accepts writes, and checks that it has its acknowledged entries.
+    fn check_second_failure(&mut self, has_operator: bool) -> Option<()> {
+        let is_loss_allowed = self.checker.is_loss_allowed;
+        self.wait_until("a second failure", has_operator, |world| {
             let is_applied = |leader: &HostedReplica| {
                 leader.machine.borrow().position == leader.replica.get_last_position()
             };
@@ -333,6 +344,8 @@ impl World {
                 None => Ok(()),
             }
         })?;
+        // An undamaged voter has each committed entry, so an override in this phase may lose none.
+        self.checker.is_loss_allowed = is_loss_allowed;
         (self.list_groups().into_iter().skip(1)).for_each(|group| self.check_final_state(group));
         Some(())
     }
@@ -430,3 +443,6 @@ impl World {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests;
