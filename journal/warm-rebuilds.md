@@ -31,7 +31,7 @@ Before the rebuild, at least 98% of the reads hit. The table's scan read each un
 |---|---|
 | B-tree, one range | 1.00; the same with a blocking `REINDEX` and with a builder |
 | B-tree, skewed keys | 0.98 |
-| B-tree, 200 scattered keys | 0.95 to 0.97 |
+| B-tree, 200 scattered keys | 0.948 to 0.966 in 16 runs |
 | GiST, one region, index-only scans | 0.99 |
 | GiST, four thin strips | 0.84 to 0.85 |
 | SP-GiST, one region, index-only scans | 0.80 to 0.86 |
