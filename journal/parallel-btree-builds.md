@@ -85,3 +85,16 @@ The benchmark now also reports the worst second and the count of slow requests. 
 
 I expected the slow reads at the end, where every client plans again. They are at the start, on both servers. In the GiST build, 12 of them fell into the 22 ms in which the workers start.
 A worker loads its libraries before it can yield, which may be the cause. That was not confirmed, and nothing was changed.
+
+## Single runs
+
+The B-tree and IVFFlat are of commit 828d4a7. The smaller GiST build had no link-time optimization, and the larger one had zstd as the codec.
+
+| Index | Rebuild, s: stock | staged | of which publish | Read p99, ms: stock | staged | Reads over 2 ms: stock | staged |
+|---|---|---|---|---|---|---|---|
+| B-tree, 20 million rows | 16.3, 14.1, 13.7 | 3.14, 3.30, 3.32 | 1.55, 1.73, 1.84 | 0.62, 0.67, 0.71 | 1.21, 1.20, 0.91 | 36, 13, 18 | 11, 11, 7 |
+| GiST, 4 million points | 9.17 | 0.45 | 0.20 | 0.63 | 4.9 | 3 | 16 |
+| GiST, 20 million points | 47.8, 46.2 | 3.49, 1.98 | 1.46, 1.15 | 0.61, 0.63 | 3.7, 0.95 | | |
+| IVFFlat, 300,000 vectors | 1.56, 1.55, 2.27 ‡ | 1.77, 4.61 ‡ | 0.66, 2.80 ‡ | 0.88, 1.36, 4.1 ‡ | 0.91, 5.6 ‡ | 5, 8, 152 ‡ | 5, 522 ‡ |
+
+In the runs marked ‡, the VM's host was busy, and the read p99 was five times its usual value before the rebuild. A timeout ended IVFFlat's third staged run.
