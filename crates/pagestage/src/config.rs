@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, LogConfig, PacingConfig, Result, UploadConfig};
 
+const PAGE_CACHE_NAME: &str = "page-cache";
+
 /// Upper bound on `max_relations`: a cache entry has 24 bits for a catalog index.
 const MAX_CATALOG_ENTRIES: u32 = (1 << 24) - 1;
 
@@ -234,11 +236,15 @@ impl NodeConfig {
     /// Returns the page cache's directory for each staging directory. Adoption renames files from
     /// one to the other, so the two must be on one file system (L4).
     pub fn get_page_cache_directories(&self) -> Vec<PathBuf> {
-        let parents = match self.staging.directories.as_slice() {
-            [] => std::slice::from_ref(&self.data_directory),
-            directories => directories,
-        };
-        Vec::from_iter(parents.iter().map(|parent| parent.join("page-cache")))
+        match self.staging.directories.as_slice() {
+            [] => vec![self.get_default_page_cache_directory()],
+            parents => Vec::from_iter(parents.iter().map(|parent| parent.join(PAGE_CACHE_NAME))),
+        }
+    }
+
+    /// Returns the page cache's directory if `staging.directories` is empty.
+    pub(crate) fn get_default_page_cache_directory(&self) -> PathBuf {
+        self.data_directory.join(PAGE_CACHE_NAME)
     }
 
     /// Fails with [`Error::InvalidConfig`], which names the key, if a value is impossible.

@@ -50,12 +50,31 @@ impl NodeDirectories {
                 .try_for_each(|path| create_directory(path))?;
         }
         page_cache.retain(|path| path.exists());
-        Ok(Self {
+        let directories = Self {
             page_cache,
             writer_id: writer_id::load_writer_id(&config.data_directory)?,
             staging,
             min_free_bytes: config.staging.min_free_space.0,
             _writer_id_file: open_locked(&writer_id::get_path(&config.data_directory))?,
+        };
+        if let Err(error) = directories.remove_unused_cache(config) {
+            tracing::warn!(%error, "files remain in the unused default page cache directory");
+        }
+        Ok(directories)
+    }
+
+    /// Deletes the cache that a shutdown has saved before staging directories were configured (L5).
+    fn remove_unused_cache(&self, config: &NodeConfig) -> Result<()> {
+        let Ok(directory) = config.get_default_page_cache_directory().canonicalize() else {
+            return Ok(());
+        };
+        if (self.page_cache.iter().flat_map(fs::canonicalize)).any(|path| path == directory) {
+            return Ok(());
+        }
+        let mut paths = list_files([&directory], page_cache::FILE_EXTENSION)?;
+        paths.push(directory.join(page_cache::SNAPSHOT_FILE_NAME));
+        paths.iter().try_for_each(|path| {
+            remove_segment(path).map_err(|error| Error::from_io("delete", path, &error))
         })
     }
 

@@ -252,3 +252,23 @@ fn writes_that_race_the_shutdown_leave_no_page_that_the_store_lacks() {
         count_store_reads(&node, unchanged, 1);
     }
 }
+
+#[test]
+fn configured_staging_directories_leave_no_file_in_the_default_cache_directory() {
+    let (mut node, [relation, _]) = start_node(TestCluster::start(3));
+    let (default_directory, staging) = (get_cache_directory(&node), TempDir::new().unwrap());
+    shut_down(&mut node);
+    // This path is another name of the default directory, so the files are still in use.
+    let link = staging.path().join("link");
+    std::os::unix::fs::symlink(&node.config.data_directory, &link).unwrap();
+    node.config.staging.directories = vec![link];
+    node.restart();
+    assert_eq!(count_store_reads(&node, relation, 1), 0);
+
+    shut_down(&mut node);
+    node.config.staging.directories = vec![staging.path().join("other")];
+    node.restart();
+    let entries = Vec::from_iter(fs::read_dir(default_directory).unwrap());
+    assert!(entries.is_empty(), "{entries:?}");
+    assert_eq!(count_store_reads(&node, relation, 1), PAGE_COUNT);
+}
