@@ -32,6 +32,7 @@ A model that tested the first version found two more cases, which the start now 
 
 A stamp cannot tell a data directory from its fresh copy. A lock on each directory would miss a stopped original, and its descriptor would keep the disk from being unmounted.
 Each start therefore records its path, and a refresh looks whether a data directory at that path has the same directories.
+A plain standby emptied a reused location too, but it must still refresh an older copy of its own disk. Each stamp therefore names its owner, and a refresh refuses another owner.
 A third guess was wrong: a rejoin does not discard a run that an override has lost entirely, because each start records its store LSN.
 
 ## Readiness

@@ -76,6 +76,11 @@ pub enum Error {
     )]
     DirectoryOutdated(PathBuf),
     #[error(
+        "directory {0:?} has the stamp of another server, and the standby would empty it; mount the \
+         standby's own disk, or create a standby with `pagestage postgres restore --standby`"
+    )]
+    DirectoryForeign(PathBuf),
+    #[error(
         "directory {path:?} also belongs to the data directory {original:?}, of which this is a copy, \
          and the standby would empty it; create a standby with `pagestage postgres restore --standby`, \
          or remove that data directory if the server has moved"

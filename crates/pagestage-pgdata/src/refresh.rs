@@ -56,6 +56,7 @@ pub fn refresh_data_directory(
     let (_, base_copy, configuration) = get_archives(snapshot, false)?;
     crate::last_location::check_unshared(version_name)?;
     let directory = Path::new(".");
+    Stamps::lock(directory, version_name)?.check_owner()?;
     let mapping = TablespaceMapping::read(directory)?.unwrap_or_default();
     mark_incomplete(Path::new(state_file::DIRECTORY))?;
     page_lsns::remove_directory()?;

@@ -106,13 +106,41 @@ impl Stamps {
             .map_or(Ok(()), |path| Err(Error::DirectoryOutdated(path)))
     }
 
+    /// Returns this server's [`Stamp::owner`]. While [`Self::replace_all`] has emptied the list, the
+    /// stamp of `global` has it.
+    fn read_owner(&self) -> Result<Option<u64>> {
+        if let Some(owner) = parse_owners(&self.listed_names).next() {
+            return Ok(Some(owner));
+        }
+        let names = state_file::list_directory(self.data_directory.join("global"))?;
+        Ok(parse_owners(&names).next())
+    }
+
+    fn read_or_generate_owner(&self) -> Result<u64> {
+        Ok(self.read_owner()?.unwrap_or_else(|| RunId::generate().0))
+    }
+
+    /// Fails if a directory that is not current has the stamp of another server.
+    pub(crate) fn check_owner(&self) -> Result<()> {
+        let own = self.read_owner()?;
+        for (path, state) in self.read_states()? {
+            if state != DirectoryState::Current && path.is_dir() {
+                let names = state_file::list_directory(&path)?;
+                if parse_owners(&names).any(|owner| Some(owner) != own) {
+                    return Err(Error::DirectoryForeign(path));
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Gives the listed directories new stamps, after a checkpoint has synced their files. `writer`
     /// is random, and the same in all calls of one process.
     ///
     /// A directory that cannot be reached or written keeps its stamp, so that the failure of an idle
     /// disk stops no checkpoint. Returns the errors of those writes.
     pub fn advance(self, writer: u64) -> Result<Vec<Error>> {
-        let mut changes = Vec::new();
+        let (mut changes, owner) = (Vec::new(), self.read_or_generate_owner()?);
         for directory in self.list_directories()? {
             let (path, (listed, found)) = (self.get_path(directory), self.read_stamps(directory));
             match DirectoryState::compare_stamps(&listed, found.as_deref()) {
@@ -122,7 +150,8 @@ impl Stamps {
                 }
                 DirectoryState::Current => {
                     let (listed, found) = (listed[0], found.unwrap_or_default()[0]);
-                    let stamps = [listed, found, found.create_successor(listed, writer)];
+                    let next = found.create_successor(listed, writer).with_owner(owner);
+                    let stamps = [listed, found, next];
                     changes.push((path, stamps.map(|stamp| format_name(directory, stamp))));
                 }
             }
@@ -159,10 +188,12 @@ impl Stamps {
         let Some(found) = found.filter(|_| listed.is_empty()) else {
             return Ok(());
         };
+        let owner = self.read_or_generate_owner()?;
         for stamp in found {
             remove_entry(&path.join(format_name(directory, stamp)))?;
         }
-        let name = format_name(directory, Stamp::create_first(RunId::generate().0));
+        let stamp = Stamp::create_first(RunId::generate().0).with_owner(owner);
+        let name = format_name(directory, stamp);
         match directory {
             // DROP TABLESPACE removes an empty subdirectory, and fails on a file.
             StampedDirectory::Tablespace(_) => fs::create_dir(path.join(&name)),
@@ -250,9 +281,18 @@ fn format_name(directory: StampedDirectory, stamp: Stamp) -> String {
     format!("{NAME_PREFIX}-{}-{stamp}", directory.get_label())
 }
 
-fn parse_name(directory: StampedDirectory, name: &str) -> Option<Stamp> {
+/// Returns the directory's label and the stamp.
+fn split_name(name: &str) -> Option<(&str, Stamp)> {
     let (label, text) = name.strip_prefix(NAME_PREFIX)?.get(1..)?.split_once('-')?;
-    Stamp::parse(text).filter(|_| label == directory.get_label())
+    Some((label, Stamp::parse(text)?))
+}
+
+fn parse_name(directory: StampedDirectory, name: &str) -> Option<Stamp> {
+    split_name(name).and_then(|(label, stamp)| (label == directory.get_label()).then_some(stamp))
+}
+
+fn parse_owners(names: &[String]) -> impl Iterator<Item = u64> {
+    names.iter().filter_map(|name| split_name(name)?.1.owner)
 }
 
 fn parse_names(directory: StampedDirectory, names: &[String]) -> Vec<Stamp> {

@@ -18,6 +18,8 @@ pub struct Stamp {
     id: StampId,
     /// The entry of the list when this stamp was written. A crash can leave the list in that state.
     parent: StampId,
+    /// Random for each server, and the same in all its stamps. A name without it is valid too.
+    pub owner: Option<u64>,
 }
 
 impl Stamp {
@@ -29,7 +31,13 @@ impl Stamp {
                 sequence: 0,
             },
             parent: StampId::default(),
+            owner: None,
         }
+    }
+
+    pub fn with_owner(self, owner: u64) -> Self {
+        let owner = Some(owner);
+        Self { owner, ..self }
     }
 
     /// Returns the stamp that replaces `self`, which must continue `listed`.
@@ -40,6 +48,7 @@ impl Stamp {
                 sequence: self.id.sequence.max(listed.id.sequence) + 1,
             },
             parent: listed.id,
+            owner: self.owner,
         }
     }
 
@@ -53,25 +62,28 @@ impl Stamp {
     pub fn parse(text: &str) -> Option<Self> {
         let numbers = text.split('-').map(|field| u64::from_str_radix(field, 16));
         let numbers: Vec<_> = numbers.collect::<Result<_, _>>().ok()?;
-        let [writer, sequence, parent_writer, parent_sequence] = numbers.try_into().ok()?;
-        Some(Self {
+        let (&[writer, sequence, parent_writer, parent_sequence], owners) =
+            numbers.split_first_chunk()?;
+        (owners.len() <= 1).then_some(Self {
             id: StampId { writer, sequence },
             parent: StampId {
                 writer: parent_writer,
                 sequence: parent_sequence,
             },
+            owner: owners.first().copied(),
         })
     }
 }
 
 impl fmt::Display for Stamp {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { id, parent } = self;
+        let Self { id, parent, owner } = self;
         write!(
             formatter,
             "{:x}-{:x}-{:x}-{:x}",
             id.writer, id.sequence, parent.writer, parent.sequence
-        )
+        )?;
+        owner.map_or(Ok(()), |owner| write!(formatter, "-{owner:x}"))
     }
 }
 
@@ -188,9 +200,9 @@ mod tests {
         }
 
         #[test]
-        fn text_of_a_stamp_parses(first_writer: u64, writer: u64) {
+        fn text_of_a_stamp_parses(first_writer: u64, writer: u64, owner: Option<u64>) {
             let first = Stamp::create_first(first_writer);
-            let stamp = first.create_successor(first, writer);
+            let stamp = Stamp { owner, ..first.create_successor(first, writer) };
             prop_assert_eq!(Stamp::parse(&stamp.to_string()), Some(stamp));
         }
 

@@ -141,6 +141,44 @@ fn rejoin_keeps_a_location_that_the_successor_has_taken() -> Result<()> {
 }
 
 #[test]
+fn refresh_keeps_a_location_that_another_server_has_taken() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
+    let disk = testbed.server.get_directory().join("disk");
+    fs::create_dir(&disk)?;
+    session.run_statement(&format!(
+        "CREATE TABLESPACE disk LOCATION '{}'",
+        disk.display()
+    ))?;
+    session.run_statement("CREATE TABLE local TABLESPACE disk AS TABLE items")?;
+    renew_base_copy(&mut session)?;
+    let mut standby = testbed.start_standby("standby", "")?;
+    standby.stop()?;
+    testbed.server.stop()?;
+    let mut successor = Server::new(testbed.directory.get_path().join("successor"))?;
+    let mut command = testbed.create_restore_command(&successor);
+    for link in fs::read_dir(testbed.server.get_data_directory().join("pg_tblspc"))? {
+        let link = link?;
+        let location = standby.get_directory().join(link.file_name());
+        fs::remove_dir_all(&location)?;
+        command.arg(format!(
+            "--tablespace-mapping={}={}",
+            fs::read_link(link.path())?.display(),
+            location.display()
+        ));
+    }
+    run_command(&mut command)?;
+    successor.start()?;
+    (successor.connect()?).run_script("DELETE FROM local WHERE id = 1; CHECKPOINT")?;
+    successor.stop()?;
+
+    let result = standby.start();
+    successor.start()?;
+    assert_eq!(successor.connect()?.count_rows("local")?, ITEM_COUNT - 1);
+    assert_fails_with(result, "has the stamp of another server");
+    Ok(())
+}
+
+#[test]
 fn copy_of_a_primary_rejoins_only_after_the_removal_of_the_original() -> Result<()> {
     let (mut testbed, mut session) = start_with_items("")?;
     session.run_statement("CREATE UNLOGGED TABLE scratch AS SELECT 1")?;
