@@ -43,3 +43,6 @@ A property test found that a disk without a free byte still gave grants if the r
 ## What remains
 
 If another program takes the last byte of a disk, including the space that the node releases, the node cannot write. The replay at a start then still waits.
+
+A quota does not count extents before their commit. An overlapped build of 8 MiB uploaded all of its pages under a quota of 1.6 MiB, so the passes before `finish` now stop at the quota.
+The uploads of a remote builder are still checked only at their commit.

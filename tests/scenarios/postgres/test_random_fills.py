@@ -139,6 +139,17 @@ class FillRun:
         result = self.server.try_sql(r"\set VERBOSITY sqlstate", statement, timeout_s=STALL_TIMEOUT_S)
         assert_correct("53100" in result, f"the insertion into a full store: {result or 'succeeded'}")
 
+    def exhaust_store(self):
+        """Shrinks the disks below the reserve, which is at least half of min_free_space, until a deletion fails."""
+
+        def is_deletion_refused():
+            for volume in self.volumes:
+                volume.set_size(volume.get_used_bytes() + (MIN_FREE_MIB * 3 // 8 << 20))
+            statements = [r"\set VERBOSITY sqlstate", "DELETE FROM ballast WHERE false"]
+            return "53100" in self.server.try_sql(*statements, timeout_s=STALL_TIMEOUT_S)
+
+        assert_correct(poll_until(is_deletion_refused, STALL_TIMEOUT_S, 0.5), "refusal of a deletion")
+
     def restart_server(self):
         self.server.stop_server()
         self.server.assert_start()
@@ -187,12 +198,18 @@ class FillRun:
             self.run_statement(statement)
         self.wait_for_clients("check_count")
         log_step(f"{run_action.__name__}: {time.monotonic() - start_time:.1f} s, {self.list_free_sizes()} MiB free")
+        self.restore_space()
 
+    def restore_space(self):
         self.set_quota("none")
         for volume in self.volumes:
             volume.set_size(VOLUME_MIB << 20)
         self.store.wait_until_healthy(STALL_TIMEOUT_S)
         self.wait_for_clients("insertion_count")
+
+    def stop_clients(self):
+        self.is_stopped.set()
+        wait([client.future for client in self.clients], 10)
 
 
 @pytest.mark.duration(120)
@@ -209,6 +226,28 @@ def test_store_fills_at_random_moments(testbed, is_control, fill_seed):
             run.run_moment(time.monotonic if is_control else run_action)
         run.wait_for_clients("check_count")
     finally:
-        run.is_stopped.set()
-        wait([client.future for client in run.clients], 10)
+        run.stop_clients()
     log_step("insertions and refusals:", [(client.insertion_count, client.refusal_count) for client in run.clients])
+
+
+@pytest.mark.parametrize("action_name", ["restart_server", "kill_server", "restore_server", "promote_standby"])
+def test_exhausted_store_completes_reserved_work(testbed, is_control, action_name):
+    """Less than the reserve is free, so deletions fail too. Queries, checkpoints, drops and the replacement of the
+    server must still work. The control replaces nothing.
+    """
+    run = FillRun(testbed, 0)
+    try:
+        run.create_object("TABLE ballast AS SELECT generate_series(1, 10000) AS id")
+        run.create_object("DATABASE spare TABLESPACE pagestage")
+        run.wait_for_clients("insertion_count")
+        run.exhaust_store()
+        if not is_control:
+            getattr(run, action_name)()
+        run.wait_for_clients("check_count")
+        run.exhaust_store()
+        for statement in ["CHECKPOINT", "TRUNCATE ballast", "DROP TABLE ballast", "DROP DATABASE spare"]:
+            run.run_statement(statement)
+        run.wait_for_clients("check_count")
+        run.restore_space()
+    finally:
+        run.stop_clients()

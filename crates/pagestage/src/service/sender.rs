@@ -166,8 +166,9 @@ impl<'a> PageSender<'a> {
         let (node, start_time) = (&self.core.node, Instant::now());
         self.observe_main_fork();
         let block_count = self.planner.get_block_count();
-        let max_count = match convert_to_bytes(block_count) < node.config.publish.min_upload_size.0
-        {
+        let is_tiny = convert_to_bytes(block_count) < node.config.publish.min_upload_size.0;
+        // The quota does not count extents before their commit (Q5). It may have risen by `finish`.
+        let max_count = match is_tiny || node.check_database_quota(block_count.into()).is_err() {
             true => 0,
             false => EARLY_EXTENTS_PER_WORKER * node.config.upload.worker_count,
         };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pagestage_client::StoreClient;
-use pagestage_proto::WriterId;
+use pagestage_proto::{SpaceState, WriterId};
 
 use crate::concurrency::run_concurrently;
 use crate::support::*;
@@ -47,6 +47,30 @@ fn stage_uploaded_build(node: &TestNode) -> Build {
 /// The versions that [`stage_uploaded_build`] writes.
 fn list_staged_versions() -> Vec<u32> {
     Vec::from_iter((0..70).map(|block| u32::from(block < 64 && block % 16 < 15)))
+}
+
+#[test]
+fn a_build_above_the_database_quota_uploads_nothing_early() {
+    let node = start_node();
+    let mut client = StoreClient::new(&node.config.store).unwrap();
+    let quota_bytes = convert_to_size(200).0;
+    for (quota_bytes, expected) in [
+        (0, SpaceState::OverQuota),
+        (quota_bytes, SpaceState::Available),
+    ] {
+        (client.set_quota(node.config.database, Some(quota_bytes))).unwrap();
+        wait_until(|| match node.manager.get_space_state() {
+            state if state == expected => Ok(()),
+            state => Err(state),
+        });
+    }
+    let large_build = node.stage_build(RelationNumber(1), 1024);
+    let small_build = stage_uploaded_build(&node);
+    let error = large_build.finish(|_| Ok(())).unwrap_err();
+    assert_eq!(error, Error::DatabaseQuotaExceeded);
+    small_build.finish(|_| Ok(())).unwrap();
+    let early_bytes = node.manager.get_statistics().early_build_bytes;
+    assert!(early_bytes <= quota_bytes, "{early_bytes} early bytes");
 }
 
 #[test]

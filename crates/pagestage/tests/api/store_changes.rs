@@ -11,6 +11,27 @@ use crate::assert_error;
 use crate::support::*;
 
 #[test]
+fn a_running_build_aborts_at_the_timeout_on_a_full_store() {
+    for mode in [
+        PublishMode::Fenced,
+        PublishMode::Streamed,
+        PublishMode::Overlapped,
+    ] {
+        let mut node = TestNode::start_with_cluster(TestCluster::start(1), |config| {
+            config.publish.mode = mode;
+            config.upload.store_full_timeout = Duration::from_millis(200);
+        });
+        let build = node.stage_build(NUMBER, 0);
+        node.cluster.get_config_mut(0).bulk.min_free_space = ByteSize::pib(1024);
+        restart_store_without_space(&mut node);
+        // The pages exceed the credit with which a build starts.
+        (node.manager.zero_extend(build.relation(), MAIN, 1024)).unwrap();
+        write_pages(&node.manager, build.relation(), 0..1024, 1).unwrap();
+        finish_on_full_store(&node, build);
+    }
+}
+
+#[test]
 fn an_overlapped_build_waits_for_a_full_store_only_once() {
     let timeout = Duration::from_secs(8);
     let cluster = TestCluster::start_with_config(1, |config| {
