@@ -59,6 +59,7 @@ so `git grep -l WORD journal/bugs` finds the reports on a subject. [Known issues
 
 - [Driving many Raft groups](multi-raft.md)
 - [Failover in under 200 ms](fast-failover.md)
+- [Slow disks block attaches and elections](bugs/slow-disks-block-elections.md)
 - [Catching up beside a fast writer](catch-up.md)
 - [Restarting with a disk that may be old](restart-quarantine.md)
 - [Naming the history that an override starts](history-identifier.md)

@@ -204,6 +204,16 @@ impl DatabaseReplica {
                 check_read_lease(&lease)?;
             }
         }
+        let to_writer_epoch = |epoch| WriterEpoch {
+            database: self.id,
+            epoch,
+            token,
+        };
+        // A repeat changes nothing. Logging it would time out as often as a commit exceeds `deadline`.
+        let applied_attach = current.filter(|_| is_repeat).and_then(|current| {
+            let log_end = self.database.get_log_end(to_writer_epoch(current.epoch));
+            Some((current.epoch, log_end.ok()?.lsn))
+        });
         let command = Command::Attach {
             writer,
             token,
@@ -214,17 +224,16 @@ impl DatabaseReplica {
                 is_takeover,
             },
         };
-        let (epoch, last_lsn) = match self.group.execute_command(&command, deadline)? {
-            Reply::Attached { epoch, last_lsn } => (epoch, last_lsn),
-            reply => unreachable!("an attach command returned {reply:?}"),
+        let (epoch, last_lsn) = match applied_attach {
+            Some(attach) => attach,
+            None => match self.group.execute_command(&command, deadline)? {
+                Reply::Attached { epoch, last_lsn } => (epoch, last_lsn),
+                reply => unreachable!("an attach command returned {reply:?}"),
+            },
         };
         // Only now can the previous writer renew its lease no more.
         check_read_lease(&*self.lock_lease(epoch)?)?;
-        let writer = WriterEpoch {
-            database: self.id,
-            epoch,
-            token,
-        };
+        let writer = to_writer_epoch(epoch);
         Ok(Response::Attached { writer, last_lsn })
     }
 

@@ -1,8 +1,10 @@
 """Store nodes die, restart or are replaced."""
 
+import os
 import shutil
 import signal
 import time
+from pathlib import Path
 
 import pytest
 from harness import (
@@ -21,6 +23,7 @@ from harness import (
     write_random_pages,
 )
 from harness.network import add_rules
+from harness.strace import attach_strace
 
 NEW_MACHINE = 10
 CLOCK_SOURCE = """
@@ -203,3 +206,47 @@ def test_removal_accepts_running_node(testbed, is_control):
     result = store.run_command("cluster", "remove-node", "store-3")
     require_setup(store.is_running(3), "store-3 has exited")
     assert_correct(result.exit_code != 0, f"remove-node of a running node that is not drained: {result}")
+
+
+def delay_disk_syncs(store, delay_ms):
+    """Returns once strace delays each fdatasync of the store's nodes."""
+    options = ["-f", "-qq", "-o", os.devnull, "-e", "fdatasync", "-e", f"inject=fdatasync:delay_enter={delay_ms}ms"]
+    pids = [store.processes[node].pid for node in store.nodes]
+    for pid in pids:
+        attach_strace(pid, *options)
+
+    def has_untraced_thread():
+        paths = [path for pid in pids for path in Path(f"/proc/{pid}/task").glob("*/status")]
+        try:
+            return any("TracerPid:\t0\n" in path.read_text() for path in paths)
+        except OSError:
+            return True
+
+    wait_until(lambda: not has_untraced_thread(), 60, "attachment of strace")
+
+
+def test_slow_disk_blocks_attach(testbed, is_control):
+    """Each fdatasync takes 1.5 s, which exceeds the store's request timeout. A restarted writer must still attach. In
+    the control a call takes 10 ms.
+    """
+    store = testbed.create_store(1).start_cluster(databases=[0])
+    delay_disk_syncs(store, 10 if is_control else 1500)
+    store.compute_processes[0].kill()
+    store.compute_processes[0].wait()
+    store.spawn_compute(0)
+    assert_correct(poll_until(lambda: store.is_compute_ready(0), 60), "the writer has not attached in 60 s")
+
+
+@pytest.mark.known_issue(is_timing_dependent=True)
+def test_slow_disks_block_election(testbed, is_control):
+    """Each fdatasync of every store node takes 1.5 s. A database must still commit after the death of its leader. In
+    the control a call takes 10 ms.
+    """
+    store = testbed.create_store().start_cluster(databases=[0])
+    leader = store.get_group("database 0")["leader"]
+    assert_correct(leader is not None, "database 0 has no leader")
+    pages = write_random_pages(testbed.root / "pages", 1, 1)
+    delay_disk_syncs(store, 10 if is_control else 1500)
+    store.stop_node(leader)
+    result = store.import_relation(0, 1, pages, "--publish-mode", "fenced", timeout_s=25)
+    assert_correct(result.exit_code == 0, f"import after the leader's death: {result}")
