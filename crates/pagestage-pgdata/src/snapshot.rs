@@ -328,12 +328,17 @@ impl Attachment {
         });
         let mut appender = LogAppender::new(client, self.writer, self.snapshot.lsn);
         let lsn = appender.submit_records(records);
-        ControlWrite { appender, lsn }
+        ControlWrite {
+            client: client.clone(),
+            appender,
+            lsn,
+        }
     }
 }
 
 /// The records of [`Attachment::submit_control`].
 pub struct ControlWrite {
+    client: StoreClient,
     appender: LogAppender,
     lsn: Lsn,
 }
@@ -341,6 +346,12 @@ pub struct ControlWrite {
 impl ControlWrite {
     /// Fails with [`ClientError::Timeout`] after `timeout`, and can then be called again.
     pub fn wait_until_durable(&mut self, timeout: Duration) -> Result<Lsn> {
+        // The database has no reservation, as after an upgrade (Q2). The server later replaces this one.
+        if self.appender.is_store_full() {
+            let writer = self.appender.get_submitted_log().get_writer();
+            self.client.set_timeout(Some(timeout));
+            (self.client).reserve_space(writer, pagestage_proto::PAGE_SIZE as u64)?;
+        }
         self.appender.append_records(Vec::new(), timeout)?;
         Ok(self.lsn)
     }
