@@ -46,3 +46,5 @@ If another program takes the last byte of a disk, including the space that the n
 
 A quota does not count extents before their commit. An overlapped build of 8 MiB uploaded all of its pages under a quota of 1.6 MiB, so the passes before `finish` now stop at the quota.
 The uploads of a remote builder are still checked only at their commit.
+
+The first start after an upgrade writes the control page before the server reserves space, and so waited on a full store. That write now makes a reservation of one page when it is refused.

@@ -132,6 +132,26 @@ fn crashed_release_opens_whole_and_can_then_be_restored() -> Result<()> {
     check_upgrade("crashed", CRASHED_ID_FILTER, 0)
 }
 
+/// A release has logged no reservation, so the store refuses pages until the server has made one (Q2).
+#[test]
+fn last_release_opens_on_a_full_store() -> Result<()> {
+    for (state, id_filter) in [("clean", "id <= 11000"), ("crashed", CRASHED_ID_FILTER)] {
+        let (mut testbed, _) = unpack_fixture(FIXTURES[FIXTURES.len() - 1], state)?;
+        testbed.restart_store_with_min_free_space("1 PiB")?;
+        testbed.server.start()?;
+        let mut session = testbed.connect()?;
+        session.run_statement("COMMIT PREPARED 'pending'")?;
+        assert_eq!(
+            session.count_rows("items WHERE name = 'item'")?,
+            session.count_rows(&format!("generate_series(1, 20000) id WHERE {id_filter}"))?
+        );
+        let error = session.expect_error("INSERT INTO items SELECT * FROM items WHERE false")?;
+        assert_eq!(*error.code(), SqlState::DISK_FULL);
+        session.run_script("DROP TABLE items; CHECKPOINT")?;
+    }
+    Ok(())
+}
+
 #[test]
 fn base_copy_of_a_release_is_restored() -> Result<()> {
     // The first release has no base copy.
