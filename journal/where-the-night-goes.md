@@ -153,3 +153,52 @@ The builder's 860 ns per row are 2.4 times those of [a quiet machine with a loca
 
 The benchmark's rows have only an ID, a counter and a point, so that 2 billion fit small disks: 70 bytes per row in all copies. While they load, the three log replicas also hold the images
 that are not yet rewritten. `COPY FREEZE` writes 47 bytes of WAL per row and each page once. The GiST check is a plain index scan, because a bitmap scan would merge a duplicate entry.
+
+## Ten nights of 40 servers, at 8f55b468
+
+```sh
+postgres/run-bench night series --servers 40 --bystanders 8 --store-nodes 6 --nights 10 --kill-nights 3,6,9 --separate-cores --places 1000000 \
+    --control-seconds 4 --pause-seconds 8 --setting shared_buffers=16MB --setting pagestage.page_cache_size=12MB \
+    --setting max_wal_size=64MB --setting min_wal_size=32MB --setting checkpoint_timeout=30s
+```
+
+This is one run on an otherwise idle 32-core VM with one disk and no TLS. The store had 12 cores, the 8 bystanders 7, and the 32 rebuilding servers 13. Each server had 64 clients and 200 transactions/s.
+All 40 servers ended with their acknowledged updates and a complete index, and no request or rebuild failed.
+
+| Night | Rebuilds, s | Bystanders' read p99 before; during, ms | Commit p99 before; during, ms | Slowest, ms |
+|---|---|---|---|---|
+| 1 | 15.8 | 2.7; 2.0 | 43.4; 16.6 | 44 |
+| 2 | 9.5 | 1.8; 3.2 | 5.1; 16.0 | 49 |
+| 3, kill | 6.6 | 1.9; 2.7 | 5.7; 10.2 | 90 |
+| 4 | 5.3 | 1.7; 2.2 | 5.5; 10.3 | 17 |
+| 5 | 4.2 | 2.1; 2.3 | 7.9; 8.8 | 17 |
+| 6, kill | 4.6 | 1.8; 3.0 | 5.6; 14.3 | 75 |
+| 7 | 4.9 | 1.8; 3.2 | 6.8; 14.5 | 24 |
+| 8 | 5.1 | 2.0; 5.1 | 7.1; 20.6 | 26 |
+| 9, kill | 5.5 | 2.0; 13.0 | 6.8; 267.0 | 376 |
+| 10 | 4.5 | 2.0; 3.0 | 7.5; 11.8 | 17 |
+
+| Median ratio of the bystanders' p99 (range) | During the rebuilds | In the pause | In another control interval |
+|---|---|---|---|
+| Reads | 1.52 (0.74 to 6.40) | 1.07 (0.63 to 1.60) | 1.01 (0.97 to 1.22) |
+| Commits | 1.88 (0.38 to 39.14) | 1.14 (0.12 to 11.05) | 0.93 (0.51 to 1.56) |
+
+| Level | Before | After night 1 | 5 | 10 | Maximum of nights 6 to 10 over that of 1 to 5 |
+|---|---|---|---|---|---|
+| Store: disk without Raft logs, MB | 20,263 | 21,379 | 19,645 | 22,147 | 1.01 |
+| Store: Raft logs, MB | 5,104 | 5,039 | 4,836 | 4,836 | 0.96 |
+| Store: memory of five nodes, MB | 1,979 | 1,942 | 1,943 | 2,147 | 1.01 |
+| Store: descriptors of five nodes | 13,239 | 14,609 | 15,116 | 15,478 | 1.01 |
+| Servers: disk without `pg_wal`, MB | 1,567 | 1,524 | 1,564 | 1,568 | 1.00 |
+| Servers: memory, MB | 11,825 | 12,362 | 13,149 | 13,508 | 1.03 |
+| Servers: descriptors | 51,054 | 57,938 | 58,446 | 58,592 | 1.00 |
+
+- **The bystanders miss the bound of 1.5,** narrowly for reads and clearly for commits. The medians of the control intervals are within 0.85 to 1.15, so that is not noise. The nights without a kill give 1.5 and 1.9 too.
+  The intervals were not in random order, and a control interval has only about 640 commits. All servers and store nodes shared one disk, which is a likely cause that I did not test.
+- **One of the three kills stalled a request for 376 ms,** above the target of 200 ms. The others took 90 and 75 ms.
+- **No level grew by more than 3% between the halves, but two had not stopped rising.** The store's disk rose in each of the last five nights, by 2.5 GB in all, after two falls of 1.5 GB in the first five.
+  The servers' memory rose every night, at the end by 70 MB, or 26 kB per session. Ten short nights cannot tell either from a slow leak.
+- The first two nights took two to three times as long as the later ones. The store was probably still rewriting the load's pages.
+- A night of 32 million rows cost the store 17 CPU seconds, and the servers 43, or 1.3 us per row with the traffic's additional cost.
+
+A cap on scans has its own test, `a_scan_obeys_the_cap_however_many_connections_it_has`, with 32 connections. `only_maintenance_reads_are_background_work` shows that it covers PostgreSQL's parallel workers.
