@@ -194,3 +194,33 @@ fn quota_stops_a_running_statement_until_it_is_removed() -> Result<()> {
     retry_until_ok(|| session.run_statement("INSERT INTO items VALUES (0, '')"))?;
     testbed.check_consistency()
 }
+
+/// Returns the bytes that a `DELETE` trigger adds to a table of a database that is over its quota.
+fn measure_trigger_growth_over_quota() -> Result<i64> {
+    let (testbed, mut session) = start_with_items("")?;
+    session.run_statement("CREATE TABLE archive (payload text STORAGE PLAIN)")?;
+    session.run_statement(
+        "CREATE FUNCTION archive_item() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+         INSERT INTO archive SELECT repeat('x', 4000) FROM generate_series(1, 1000); RETURN NULL; END$$",
+    )?;
+    session.run_statement(
+        "CREATE TRIGGER archive AFTER DELETE ON items FOR EACH ROW EXECUTE FUNCTION archive_item()",
+    )?;
+    set_quota(&testbed, Some(0))?;
+    wait_for_refusal(&mut session)?;
+    // A refusal of the deletion would also enforce the quota.
+    let result = session.run_statement("DELETE FROM items WHERE id = 1");
+    let growth_bytes = session.query_value("SELECT pg_relation_size('archive')")?;
+    assert!(result.is_ok() || growth_bytes == 0, "{result:?}");
+    Ok(growth_bytes)
+}
+
+#[test]
+#[should_panic(expected = "the trigger has grown a database over its quota")]
+fn known_issue_delete_trigger_exceeds_the_quota() {
+    let growth_bytes = measure_trigger_growth_over_quota().unwrap();
+    assert_eq!(
+        growth_bytes, 0,
+        "the trigger has grown a database over its quota"
+    );
+}
