@@ -149,3 +149,8 @@ No resource is near its limit: a builder used 2.2 of its 8 cores and sent 13 MB/
 
 The next gains are therefore the publish beside queries, which ran at 66 MB/s per job, and the start of each job. The cause of the slow publish was not isolated; the pacing windows over a real round trip are the first suspect.
 During the load, at 2.0 million rows a second, the rewriter fell behind: the three nodes with the log held 13.7 GB each before they settled at 4.3 GB. A larger load needs room for that, or a slower loader.
+
+### Two billion points
+
+**The questions for separate machines:** does the rate hold for 2 billion rows, whose 156 GB do not fit one machine's disk, with a builder and a store node killed? Is the link's window what limits the publish over a real network?
+And do the time per row and the memory of one index stay flat up to a machine's disk? The smallest cluster has one primary, eight builders, and 20 store nodes with 24 GB each, of which the three with the log need most of theirs during the load.
