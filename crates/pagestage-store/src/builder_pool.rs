@@ -103,7 +103,23 @@ fn check_update(update: &JobUpdate) -> Result<(), StoreError> {
 }
 
 impl DatabaseReplica {
+    /// Both refusals end a job, and a deposed leader may lack the build or its assignment. A quorum
+    /// therefore confirms the leader first (B6).
     pub(crate) fn handle_job_request(
+        &self,
+        request: JobRequest,
+        deadline: Instant,
+    ) -> Result<JobResponse, StoreError> {
+        match self.answer_job_request(request.clone(), deadline) {
+            Err(StoreError::BuildNotFound(_) | StoreError::PermissionDenied { .. }) => {
+                self.group.wait_for_read_barrier(deadline)?;
+                self.answer_job_request(request, deadline)
+            }
+            result => result,
+        }
+    }
+
+    fn answer_job_request(
         &self,
         request: JobRequest,
         deadline: Instant,

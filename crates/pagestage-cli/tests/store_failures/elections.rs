@@ -1,6 +1,7 @@
 //! Failure detection, elections and quorums.
 
 use pagestage_cluster::fetch_metrics;
+use pagestage_proto::{BuilderKey, JobId, JobRequest, JobUpdate};
 
 use super::*;
 
@@ -36,6 +37,51 @@ fn a_paused_leader_is_replaced_and_serves_no_stale_read() {
     );
     drop(partitions);
     store.verify_replicas();
+}
+
+#[test]
+fn a_deposed_leader_does_not_refuse_the_job_of_a_newer_build() {
+    let mut store = Store::start(None);
+    store.client.list_builders(DATABASE).unwrap();
+    let deadline = Instant::now() + 3 * TIMEOUT;
+    let address = store.cluster.get_store_address(0).to_string();
+    let mut connection = (store.client.connector())
+        .connect(StoreNodeId(0), &address, Channel::Foreground, deadline)
+        .unwrap();
+    store.cluster.pause_node(LEADER).unwrap();
+    let relation = RelationId {
+        number: RelationNumber(1000),
+        generation: Generation::new(store.epoch, 1000),
+    };
+    let records = vec![Record::BeginBuild { relation }];
+    store.appender.append_records(records, TIMEOUT).unwrap();
+
+    // The old leader neither learns of its successor nor steps down.
+    let _faults = [
+        get_partition_point(Direction::Receive, Some(StoreNodeId(1))),
+        get_partition_point(Direction::Receive, Some(StoreNodeId(2))),
+        "store.election.skip_tick".into(),
+    ]
+    .map(|point| store.arm_point(LEADER, &point, Rule::always(Action::Trigger)));
+    store.cluster.resume_node(LEADER).unwrap();
+    let (build, key) = (relation.generation, BuilderKey(1));
+    let update = JobRequest::UpdateAsWriter {
+        job: JobId {
+            build,
+            assignment: 0,
+        },
+        key,
+        update: JobUpdate::default(),
+    };
+    for request in [update, JobRequest::CheckAssignment { build, key }] {
+        let request = Request::Job(DATABASE, request);
+        connection.send(&request, deadline).unwrap();
+        let response: ResponseResult = connection.receive(deadline).unwrap();
+        assert!(
+            response.as_ref().is_err_and(|error| error.is_retryable()),
+            "{request:?}: {response:?}"
+        );
+    }
 }
 
 #[test]
