@@ -10,6 +10,7 @@ mod page_cache;
 pub mod parallel;
 mod process;
 mod proxy;
+mod recorded_writer;
 pub mod report;
 pub mod schedule;
 mod second_failure;

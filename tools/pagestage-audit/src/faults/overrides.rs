@@ -105,7 +105,7 @@ fn write_as_successor(
 }
 
 impl Testbed {
-    fn list_reliable_nodes(&self) -> Vec<Node> {
+    pub(super) fn list_reliable_nodes(&self) -> Vec<Node> {
         let mut nodes = self.cluster.list_store_nodes();
         nodes.retain(|node| *node != self.faulty_disk_node);
         nodes
@@ -181,6 +181,18 @@ impl Testbed {
         }))
     }
 
+    /// Waits until no thread of the paused `node` runs.
+    pub(super) fn wait_for_pause(&self, node: Node) -> Result<()> {
+        retry_until_timeout(self.timeout, || {
+            let process = self.find_process(node);
+            ensure!(
+                !process.is_some_and(|process| process.has_running_thread()),
+                "{node} has not stopped"
+            );
+            Ok(())
+        })
+    }
+
     /// Copies the disks of `nodes` as they are at one time.
     fn back_up_disks(&self, nodes: &[Node]) -> Result<TempDir> {
         let backups = tempfile::tempdir_in(self.cluster.get_directory())?;
@@ -191,14 +203,7 @@ impl Testbed {
         );
         for node in nodes {
             // The copy of a changing log is corrupt, and an override does not apply to such a disk.
-            retry_until_timeout(self.timeout, || {
-                let process = self.find_process(*node);
-                ensure!(
-                    !process.is_some_and(|process| process.has_running_thread()),
-                    "{node} has not stopped"
-                );
-                Ok(())
-            })?;
+            self.wait_for_pause(*node)?;
             let backup_path = backups.path().join(node.to_string());
             copy_directory(&self.get_data_directory(*node), &backup_path)?;
         }
@@ -266,6 +271,15 @@ impl Testbed {
 
     /// Loses some commits. Only the node with the `absence` keeps them; without one, no node does.
     pub(super) fn lose_commits(&mut self, absence: Option<Absence>) -> Result<Injection> {
+        self.lose_commits_after(absence, |_, _| Ok(()))
+    }
+
+    /// Like [`Self::lose_commits`]. Calls `before_loss` with the lost LSN once the writers have stopped.
+    pub(super) fn lose_commits_after(
+        &mut self,
+        absence: Option<Absence>,
+        before_loss: impl FnOnce(&mut Self, Lsn) -> Result<()>,
+    ) -> Result<Injection> {
         let Some(nodes) = self.prepare_loss(absence)? else {
             return Ok(None);
         };
@@ -283,6 +297,7 @@ impl Testbed {
         self.lost_lsns.push(lost_lsn);
 
         let _stopped_writers = self.kill_writers(0)?;
+        before_loss(self, lost_lsn)?;
         let lost_path = history_path.with_extension(format!("lost-{}", self.lost_lsns.len()));
         fs::rename(&history_path, lost_path)?;
         fs::rename(&kept_path, &history_path)?;
@@ -322,7 +337,7 @@ impl Testbed {
         Ok(fault)
     }
 
-    /// Requires that each replica comes to refuse each lost LSN.
+    /// Requires that each replica comes to refuse each lost LSN. A later call skips those that have failed.
     pub(super) fn check_lost_lsns(&mut self) -> Result<()> {
         if self.operator.is_none() && self.lost_lsns.is_empty() {
             return Ok(());
@@ -339,6 +354,7 @@ impl Testbed {
             match result {
                 Ok(count) => self.report.check.add_count("lost_lsns_checked", count),
                 Err(error) => {
+                    self.lost_lsns.retain(|other| *other != lsn);
                     (self.report.check).add_violation(Property::History, format!("{error:#}"))
                 }
             }

@@ -5,7 +5,6 @@
 use std::fs::{self, File};
 
 use anyhow::{Context, Result, ensure};
-use pagestage::RelationKind;
 use pagestage_cluster::Node;
 use pagestage_fault::{Action, Mutation, Rule};
 use pagestage_proto::{DatabaseId, Fork, RelationNumber};
@@ -13,6 +12,7 @@ use rand::RngExt;
 use rustix::io::Errno;
 
 use super::catalog::{Fault, FaultKind};
+use super::recorded_writer::RecordedWriter;
 use super::testbed::Testbed;
 use crate::files::list_files;
 use crate::history::{Blocks, Operation};
@@ -105,7 +105,7 @@ impl Testbed {
     }
 
     /// Runs `operation` in a new client. If it reaches `point`, runs `interleave` meanwhile.
-    fn run_call(
+    pub(super) fn run_call(
         &mut self,
         operation: Operation,
         point: Option<&str>,
@@ -129,35 +129,40 @@ impl Testbed {
         Ok(())
     }
 
-    /// Makes the cache hold an outdated page, if `mutation` is active, and reads that page.
-    pub(super) fn read_outdated_page(&mut self, mutation: Mutation) -> Result<()> {
-        let directory = self.cluster.get_node_directory(self.writers[0].node);
-        let attachment = pagestage_compute::attach(directory)?;
-        let relation = (attachment.storage()).create(RelationNumber(1), RelationKind::Permanent)?;
+    /// Runs `operation` in a new client, to which a mutation applies.
+    pub(super) fn run_operation(&mut self, operation: &Operation) -> Result<()> {
+        self.run_call(operation.clone(), None, |_| Ok(()))
+    }
+
+    /// Makes the cache hold an outdated page of the new relation `number`, if `mutation` is active, and
+    /// reads that page.
+    pub(super) fn read_outdated_page(
+        &mut self,
+        mutation: Mutation,
+        number: RelationNumber,
+    ) -> Result<()> {
+        let relation = RecordedWriter::attach(self)?.create_relation(number)?;
         let blocks = Blocks::new(relation, Fork::MAIN, 0..1);
         let (extend, write, read) = (
             Operation::Extend(blocks.clone()),
             Operation::WriteDirect(blocks.clone(), 0),
             Operation::ReadDirect(blocks.clone()),
         );
-        let call = |testbed: &mut Self, operation: &Operation| {
-            testbed.run_call(operation.clone(), None, |_| Ok(()))
-        };
-        call(self, &extend)?;
+        self.run_operation(&extend)?;
         match mutation {
             Mutation::SkipWriteInvalidation => {
-                call(self, &read)?;
-                call(self, &write)?;
+                self.run_operation(&read)?;
+                self.run_operation(&write)?;
             }
             Mutation::SkipTruncateInvalidation => {
-                call(self, &write)?;
-                call(self, &Operation::Truncate(blocks))?;
-                call(self, &extend)?;
+                self.run_operation(&write)?;
+                self.run_operation(&Operation::Truncate(blocks))?;
+                self.run_operation(&extend)?;
             }
             _ => self.run_call(read.clone(), Some(FILL_FETCHED_POINT), |testbed| {
-                call(testbed, &write)
+                testbed.run_operation(&write)
             })?,
         }
-        call(self, &read)
+        self.run_operation(&read)
     }
 }

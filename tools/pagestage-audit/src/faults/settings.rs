@@ -30,6 +30,8 @@ pub struct ClusterSettings {
     pub has_proxy: bool,
     /// Whether checkpoints, log compaction and the reclamation of history happen during the run.
     pub has_short_retention: bool,
+    /// Whether the Raft log stays in one file and is never compacted, despite a long run.
+    pub keeps_whole_log: bool,
     pub segment_pages: u32,
     pub pool_pages: u32,
     pub page_cache_pages: u32,
@@ -45,6 +47,7 @@ impl Default for ClusterSettings {
             tls: false,
             has_proxy: false,
             has_short_retention: true,
+            keeps_whole_log: false,
             segment_pages: 4,
             pool_pages: 16,
             page_cache_pages: 96,
@@ -63,6 +66,7 @@ impl ClusterSettings {
             tls: rng.random_ratio(1, 8),
             has_proxy: false,
             has_short_retention: rng.random_ratio(2, 3),
+            keeps_whole_log: false,
             segment_pages: 1 << rng.random_range(1..=4),
             pool_pages: 16 << rng.random_range(0..=2),
             max_fenced_pages: if rng.random() { 1 } else { 32 },
@@ -127,19 +131,24 @@ impl ClusterSettings {
         } else {
             "8 MiB"
         };
+        let (log_size, checkpoint_size) = match self.keeps_whole_log {
+            true => ("1 GiB", "1 GiB"),
+            false => (file_size, "64 MiB"),
+        };
         toml! {
             [replication]
             election_timeout = "300ms"
             writer_lease = "500ms"
             node_timeout = "1s"
-            log_file_size = file_size
-            log_purge_threshold = file_size
-            max_retained_log = file_size
+            log_file_size = log_size
+            log_purge_threshold = log_size
+            max_retained_log = log_size
             disk_reserve = "64 KiB"
             min_free_space = 0
             [database]
             retention = retention
             checkpoint_interval = retention
+            checkpoint_size = checkpoint_size
             image_file_size = file_size
             extent_page_count = 4
             scrub_interval = "1s"

@@ -60,6 +60,8 @@ pub struct Testbed {
     restart_blockers: BTreeMap<Node, Rc<()>>,
     /// No compute node or client is restarted while a [`Fault`] shares it.
     pub(super) writer_restart_blocker: Rc<()>,
+    /// No client of the load is started before [`Self::start_load`].
+    has_load: bool,
     next_supervision_time: Instant,
     pub executable: PathBuf,
     /// A store node that a fault may have removed from the members.
@@ -79,12 +81,24 @@ pub fn run_testbed(
     options: &RunOptions,
     inject_faults: impl FnOnce(&mut Testbed) -> Result<()>,
 ) -> Result<RunReport> {
+    run_idle_testbed(name, seed, settings, options, |testbed| {
+        testbed.start_load()?;
+        inject_faults(testbed)
+    })
+}
+
+/// Like [`run_testbed`], but `inject_faults` must call [`Testbed::start_load`].
+pub fn run_idle_testbed(
+    name: String,
+    seed: u64,
+    settings: ClusterSettings,
+    options: &RunOptions,
+    inject_faults: impl FnOnce(&mut Testbed) -> Result<()>,
+) -> Result<RunReport> {
     let start_time = Instant::now();
     let retention = settings.get_retention();
     let mut testbed = Testbed::create(RunReport::new(name, settings), seed, options)?;
-    let result = testbed
-        .wait_for_commits(1)
-        .and_then(|()| inject_faults(&mut testbed))
+    let result = inject_faults(&mut testbed)
         .and_then(|()| testbed.replace_removed_node())
         .and_then(|()| testbed.stop_load());
     let mut check_options = CheckOptions {
@@ -128,6 +142,7 @@ impl Testbed {
             timed_faults: Vec::new(),
             restart_blockers: BTreeMap::new(),
             writer_restart_blocker: Rc::default(),
+            has_load: false,
             next_supervision_time: Instant::now(),
             executable: options.executable.clone(),
             removed_node: None,
@@ -180,6 +195,19 @@ impl Testbed {
         let mut client = self.cluster.create_client()?;
         client.set_timeout(Some(REQUEST_TIMEOUT));
         Ok(client)
+    }
+
+    /// Returns a client that retries each request for the testbed's `timeout`.
+    pub fn create_blocking_client(&self) -> Result<StoreClient> {
+        let mut client = self.cluster.create_client()?;
+        client.set_timeout(Some(self.timeout));
+        Ok(client)
+    }
+
+    /// Starts the clients, and waits for the first commit of the first database.
+    pub fn start_load(&mut self) -> Result<()> {
+        self.has_load = true;
+        self.wait_for_commits(1)
     }
 
     pub fn get_history_directory(&self) -> PathBuf {
@@ -239,7 +267,7 @@ impl Testbed {
     }
 
     /// Starts the nodes and clients that are not running. Fails if one has crashed by itself.
-    fn restart_processes(&mut self) -> Result<()> {
+    pub fn restart_processes(&mut self) -> Result<()> {
         let writer_count = match Rc::strong_count(&self.writer_restart_blocker) {
             1 => self.writers.len(),
             _ => 0,
@@ -285,6 +313,7 @@ impl Testbed {
         }
         let result = self.writers[..writer_count]
             .iter_mut()
+            .filter(|_| self.has_load)
             .try_for_each(|writer| writer.load.restart_clients());
         result.with_context(|| fs::read_to_string(self.get_client_log_path()).unwrap_or_default())
     }
