@@ -95,6 +95,10 @@ impl Testbed {
             }
             _ => self.choose_item(&store_nodes),
         };
+        // A restore of all disks first replaces a removed node, which had the faulty disk.
+        if !store_nodes.contains(&node) {
+            return Ok(None);
+        }
         let fail_with = |errno: Errno| Rule::always(Action::Error(errno.raw_os_error()));
         let drop_replies = Rule {
             hit_limit: self.rng.random_range(1..=3),
