@@ -65,7 +65,7 @@ pub(crate) struct Call<'a> {
     has_hedged_slow_response: bool,
     /// When a node that failed may be asked again; `None` if asking again cannot help.
     retry_times: BTreeMap<StoreNodeId, Option<Instant>>,
-    /// Nodes that answered with a corrupt copy. They are asked again, because they repair it.
+    /// Nodes whose copy was corrupt or unreadable. They are asked again, because they repair it.
     corrupt_nodes: BTreeSet<StoreNodeId>,
     /// Nodes whose last connection was refused for its configuration. Another program can have the
     /// address of a stopped node, so they count as unreachable unless all candidates refuse.
@@ -328,9 +328,12 @@ impl<'a> Call<'a> {
             }
             (StoreError::NotLeader { .. }, _) => self.pool.routing.is_stale = true,
             // The other replicas would only redirect to this one.
-            (StoreError::Corrupt { .. }, Route::Leader(_)) => return Some(Err(error.into())),
+            (_, Route::Leader(_)) if error.is_bad_copy() => return Some(Err(error.into())),
+            // An I/O error can be transient on every node, so it never ends a read that the caller
+            // cannot split into smaller ones.
+            (StoreError::ReadFailed { .. }, _) if count_requested_blocks(self.request) <= 1 => {}
             // These concern one copy; another node may have a good one (R4).
-            (StoreError::Corrupt { .. }, _) => {
+            _ if error.is_bad_copy() => {
                 self.record_failure(node, true, error.into());
                 self.corrupt_nodes.insert(node);
                 (self.retry_times).insert(node, Some(Instant::now() + MAX_RETRY_DELAY));

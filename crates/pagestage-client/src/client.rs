@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use pagestage_proto::admin::{AdminRequest, AdminResponse};
 use pagestage_proto::{
-    BuildControl, BuildHistory, BuildId, BuildProgress, BuildStatus, ClusterMap, DatabaseId,
-    Generation, GenerationInfo, LogPosition, Lsn, Manifest, ReadPoint, RelationId, RelationInfo,
-    RelationNumber, Request, Response, StoreNodeId, WriterEpoch,
+    BuildControl, BuildHistory, BuildId, BuildOutcome, BuildProgress, BuildStatus, ClusterMap,
+    DatabaseId, Generation, GenerationInfo, LogPosition, Lsn, Manifest, ReadPoint, RelationId,
+    RelationInfo, RelationNumber, Request, Response, StoreNodeId, WriterEpoch,
 };
 use pagestage_transport::{Connector, NameResolver};
 
@@ -221,6 +221,16 @@ impl StoreClient {
     pub fn prepare_build(&mut self, build: BuildId, manifest: Manifest) -> Result<(), ClientError> {
         let request = Request::PrepareBuild { build, manifest };
         call_expecting!(self, Route::Leader(build.database), request, Response::Done => ())
+    }
+
+    /// Returns whether a [`StoreError::BuildEnded`] for `build` is final. It is not if the log has the
+    /// build as running: the refusal then comes from a history that the store has lost since (R13).
+    /// Without an answer from the leader the caller must also retry.
+    pub fn confirm_build_end(&mut self, build: BuildId) -> bool {
+        match self.get_build_status(build) {
+            Ok(status) => status.outcome != BuildOutcome::Running,
+            Err(error) => !matches!(error, ClientError::Timeout { .. }),
+        }
     }
 
     /// Returns the observed LSN, and the relation that has `number` at it.

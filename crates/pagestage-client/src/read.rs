@@ -64,7 +64,7 @@ impl StoreClient {
         for part in split_range(range) {
             match read_images(self, part) {
                 // As in `read_single_pages`.
-                Err(ClientError::Store(StoreError::Corrupt { .. })) => {
+                Err(ClientError::Store(error)) if error.is_bad_copy() => {
                     for block in (part.first_block.0..).take(part.block_count as usize) {
                         read_images(self, part.intersect(block..block + 1))?;
                     }
@@ -108,7 +108,7 @@ impl StoreClient {
             let route = Route::for_read(range.database, at);
             let result = self.read_part(route, part, at, &mut copy_into(output));
             let lsn = match result {
-                Err(ClientError::Store(StoreError::Corrupt { .. })) => {
+                Err(ClientError::Store(error)) if error.is_bad_copy() => {
                     self.read_single_pages(part, at, output)?
                 }
                 result => result?,
@@ -121,7 +121,7 @@ impl StoreClient {
         Ok(lowest_lsn.unwrap_or(Lsn(0)))
     }
 
-    /// Reads each page from any replica or holder that has a good copy of it (R4). One corrupt page
+    /// Reads each page from any replica or holder that has a good copy of it (R4). One bad page
     /// fails a node's whole response, and only the leader answers at [`ReadPoint::Latest`].
     fn read_single_pages(
         &mut self,

@@ -244,6 +244,37 @@ fn read_fails_when_every_copy_is_corrupt() {
 }
 
 #[test]
+fn latest_read_fails_over_from_a_leader_whose_disk_stays_unreadable() {
+    let (_servers, mut client) = start_nodes(|node, _, connection| {
+        serve_requests(connection, |request| match (node, &request) {
+            (0, Request::ReadPages { .. }) => Err(StoreError::ReadFailed {
+                detail: "EIO".into(),
+            }),
+            (0, _) => Ok(Response::Relation {
+                lsn: Lsn(5),
+                info: None,
+            }),
+            (
+                _,
+                Request::ReadPages {
+                    at: ReadPoint::At(_),
+                    ..
+                },
+            ) => answer_read(request),
+            _ => Err(StoreError::NotLeader {
+                leader: Some(StoreNodeId(0)),
+            }),
+        })
+    });
+    for block_count in [1, 3] {
+        let mut output = vec![0; block_count as usize * PAGE_SIZE];
+        let result =
+            client.read_pages(create_range(0, block_count), ReadPoint::Latest, &mut output);
+        assert_eq!(result.unwrap(), Lsn(5));
+    }
+}
+
+#[test]
 fn wait_ends_on_timeout_or_interrupt() {
     let (_servers, mut client) = start_nodes(|_, _, connection| ignore_requests(connection));
     client.set_timeout(Some(Duration::from_millis(50)));

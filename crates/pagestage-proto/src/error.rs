@@ -103,9 +103,25 @@ pub enum StoreError {
         history: HistoryId,
         fork_lsn: Lsn,
     },
+    /// The disk has returned an I/O error. Unlike `Corrupt`, it does not show that the copy is damaged.
+    #[error("the store node cannot read its copy: {detail}")]
+    ReadFailed { detail: String },
 }
 
 impl StoreError {
+    /// Returns whether a node's copy of some of the requested pages is damaged or unreadable (R4).
+    pub fn is_bad_copy(&self) -> bool {
+        matches!(self, Self::Corrupt { .. } | Self::ReadFailed { .. })
+    }
+
+    /// Converts `Corrupt`, which a node has reported after an I/O error, to `ReadFailed`.
+    pub fn into_read_failure(self) -> Self {
+        match self {
+            Self::Corrupt { detail } => Self::ReadFailed { detail },
+            error => error,
+        }
+    }
+
     /// Returns whether the same request can succeed later or on another node.
     pub fn is_retryable(&self) -> bool {
         matches!(
@@ -114,6 +130,7 @@ impl StoreError {
                 | Self::Unavailable { .. }
                 | Self::Lagging { .. }
                 | Self::LogGap { .. }
+                | Self::ReadFailed { .. }
         )
     }
 }

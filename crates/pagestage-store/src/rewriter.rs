@@ -116,7 +116,7 @@ fn rewrite_database(service: &Service, replica: &DatabaseReplica) -> Result<bool
         match run_rewrite(service, replica, plan) {
             Ok(()) => has_rewritten = true,
             // Damage in one relation must not keep the others logged.
-            Err(error @ (StoreError::Corrupt { .. } | StoreError::ExtentNotFound(_))) => {
+            Err(error) if error.is_bad_copy() || matches!(error, StoreError::ExtentNotFound(_)) => {
                 last_error = Some(error)
             }
             Err(error) => {

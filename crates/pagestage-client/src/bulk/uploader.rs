@@ -13,7 +13,7 @@ use pagestage_proto::bulk::BulkRequest;
 use pagestage_proto::extent_format::{ExtentEncoder, ExtentWriter};
 use pagestage_proto::{
     BlockNumber, BuildId, ExtentDescriptor, ExtentId, Fork, PAGE_SIZE, PageHash, PageImage,
-    StoreNodeId,
+    StoreError, StoreNodeId,
 };
 use pagestage_scheduler::{Work, lower_thread_priority, yield_cpu_if_due};
 use parking_lot::Mutex;
@@ -271,6 +271,22 @@ impl Uploader {
             let members = self.selector.get_members();
             return Ok(members.iter().map(|member| member.id).collect());
         }
+        let mut backoff = StoreBackoff::new(self.config.store_full_timeout);
+        loop {
+            match self.transfer_extent(id, extent) {
+                Err(UploadError::Refused(StoreError::BuildEnded(_)))
+                    if !self.membership.lock().0.confirm_build_end(self.build) => {}
+                result => return result,
+            }
+            backoff.wait(&self.control, false)?;
+        }
+    }
+
+    fn transfer_extent(
+        &self,
+        id: ExtentId,
+        extent: &[u8],
+    ) -> Result<Vec<StoreNodeId>, UploadError> {
         let refresh_membership = || self.refresh_membership();
         let mut transfer = Transfer::new(
             &self.pool,

@@ -267,6 +267,9 @@ impl BulkStore {
         build: BuildId,
         manifest: &mut Manifest,
     ) -> Result<(), StoreError> {
+        if pagestage_fault::is_triggered("bulk.prepare.outdated_refusal") {
+            return Err(StoreError::BuildEnded(build));
+        }
         prepare::verify_manifest(&self.node, build, manifest)
     }
 

@@ -223,6 +223,9 @@ impl Session<'_> {
         let node = self.node;
         check_not_draining(node)?;
         check_undecided(node, request.build)?;
+        if pagestage_fault::is_triggered("bulk.extent.outdated_refusal") {
+            return Err(StoreError::BuildEnded(request.build).into());
+        }
         let work = Work::Upload(request.build);
         let _credit = acquire_write_credit(node, work, request.byte_count, request.priority)?;
         let mut extent = node.buffers.take_buffer(request.byte_count)?;

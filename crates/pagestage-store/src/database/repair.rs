@@ -94,7 +94,7 @@ impl Storage {
                             return if error.is_end_of_file() {
                                 Ok(Err(report))
                             } else {
-                                Err(report)
+                                Err(report.into_read_failure())
                             };
                         }
                     };

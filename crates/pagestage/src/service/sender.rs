@@ -302,6 +302,7 @@ impl<'a> PageSender<'a> {
                 {
                     retry_count += 1
                 }
+                ClientError::Store(StoreError::BuildEnded(_)) if !self.confirm_build_end() => {}
                 error => return Err(error.into()),
             }
         }
@@ -332,6 +333,12 @@ impl<'a> PageSender<'a> {
         let control = Arc::clone(&self.build.control);
         client.set_interrupt_check(move || control.check_not_cancelled().is_err());
         client
+    }
+
+    fn confirm_build_end(&self) -> bool {
+        let mut client = self.create_client();
+        client.set_timeout(Some(PREPARE_TIMEOUT));
+        client.confirm_build_end(self.build.id)
     }
 
     fn prepare_manifest(&self, uploader: &Uploader) -> Result<(), ClientError> {

@@ -384,3 +384,56 @@ fn paused_node_stops_if_its_successor_has_its_epoch_number_and_a_longer_log() {
         "{error}"
     );
 }
+
+/// Such a refusal arrives if the store's disks return to a backup while the response is in flight.
+#[test]
+fn refusal_that_the_log_does_not_confirm_does_not_abort_the_build() {
+    let faults = Faults::acquire();
+    let node = TestNode::start(|_| {});
+    for point in [
+        "bulk.prepare.outdated_refusal",
+        "bulk.extent.outdated_refusal",
+    ] {
+        let rule = Rule::once(Action::Trigger);
+        let fault = faults.controller.arm_point(point, rule).unwrap();
+        let result = node.stage_build(NUMBER, 40).finish(|_| Ok(()));
+        assert!(result.is_ok(), "{point}: {result:?}");
+        assert_eq!(fault.count_hits(), 1, "{point}");
+        assert_eq!(node.read_published(NUMBER, MAIN), Some(vec![1; 40]));
+    }
+}
+
+/// Fails each read at `point` on all store nodes, for more reads than a failover to each copy takes.
+fn assert_read_outlasts_io_errors(min_upload_size: ByteSize, point: &str) {
+    const FAILED_READ_COUNT: u64 = 40;
+    let faults = Faults::acquire();
+    let node = TestNode::start(|config| config.publish.min_upload_size = min_upload_size);
+    let report = node.stage_build(NUMBER, 3).finish(|_| Ok(())).unwrap();
+    let (relation, database) = (report.relation, node.config.database);
+    for at in [ReadPoint::Latest, ReadPoint::At(report.commit_lsn)] {
+        let rule = Rule::always(Action::Error(Errno::IO.raw_os_error()));
+        let fault = faults.controller.arm_point(point, rule).unwrap();
+        let manager = node.attach();
+        let reader = thread::spawn(move || {
+            decode_pages(0..3, |pages| {
+                manager.read_remote(database, relation, MAIN, BlockNumber(0), at, pages)
+            })
+        });
+        wait_until(|| match fault.count_hits() {
+            hit_count if hit_count < FAILED_READ_COUNT && !reader.is_finished() => Err(hit_count),
+            _ => Ok(()),
+        });
+        drop(fault);
+        assert_eq!(reader.join().unwrap(), Ok(vec![1; 3]), "{at:?}");
+    }
+}
+
+#[test]
+fn read_of_logged_pages_outlasts_io_errors_on_all_replicas() {
+    assert_read_outlasts_io_errors(ByteSize::mib(1), "database.images.read");
+}
+
+#[test]
+fn read_of_an_extent_outlasts_io_errors_on_all_holders() {
+    assert_read_outlasts_io_errors(ByteSize(0), "bulk.extent.read");
+}

@@ -164,9 +164,11 @@ fn is_permitted_in_store_read(error: &Error, at: ReadPoint, is_single_replica: b
         }
         Error::Store(StoreError::HistoryReclaimed { .. }) => at != ReadPoint::Latest,
         // Any other read must fail over to a good copy (R4).
-        Error::Store(StoreError::Corrupt { .. } | StoreError::ExtentNotFound(_)) => {
-            is_single_replica
-        }
+        Error::Store(
+            StoreError::Corrupt { .. }
+            | StoreError::ReadFailed { .. }
+            | StoreError::ExtentNotFound(_),
+        ) => is_single_replica,
         // That includes `LsnInFuture`, because clients read only at LSNs that were reported.
         _ => false,
     }

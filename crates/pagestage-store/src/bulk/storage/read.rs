@@ -41,7 +41,10 @@ impl ExtentStorage {
             .and_then(|()| {
                 file.read_exact_at(&mut frames, extent.offset + range.bytes.start as u64)
             })
-            .map_err(|error| self.report_damage(&extent, error))?;
+            .map_err(|error| match error.kind() {
+                io::ErrorKind::UnexpectedEof => self.report_damage(&extent, error),
+                _ => self.report_damage(&extent, error).into_read_failure(),
+            })?;
         let images =
             (range.to_images(&frames)).map_err(|error| self.report_damage(&extent, error))?;
         self.metrics.read_pages.inc_by(block_count.into());
