@@ -150,6 +150,8 @@ impl Agent {
 
     fn open_archive(&self, client: &mut StoreClient) -> Result<Archive<'_>> {
         let (repository, database) = (&self.repository, self.options.database);
+        // It precedes the request, so a history that another agent adds meanwhile is not taken for a lost one.
+        let newest_history = repository.list_histories(database)?.pop();
         let identity = client.identify_log(database)?;
         let path = format_source_path(database);
         let source = match repository.find_object(&path)? {
@@ -171,6 +173,11 @@ impl Agent {
             copied_ranges: OnceLock::new(),
         };
         let mut overrides = archive.confirm_log(client)?.history;
+        // Restores would follow that history, and ignore what this agent writes (K8).
+        if newest_history > Some(history) {
+            let url = repository.get_url().into();
+            return Err(Error::HistoryRewound { url, database });
+        }
         if !overrides.starts.is_empty() {
             // Before the first snapshot, so that restores stop following the lost history at once (K8).
             overrides.skipped_lsns.clear();

@@ -26,11 +26,16 @@ impl Repository {
         Ok(databases)
     }
 
+    /// Returns each history that has a directory, oldest first.
+    pub(crate) fn list_histories(&self, database: DatabaseId) -> Result<Vec<HistoryId>> {
+        let numbers =
+            self.list_numbered_directories(&format_database_path(database), "history-")?;
+        Ok(numbers.into_iter().map(HistoryId).collect())
+    }
+
     /// Returns the listing of each history, oldest first.
     pub(crate) fn load_listings(&self, database: DatabaseId) -> Result<Vec<Listing>> {
-        let histories =
-            self.list_numbered_directories(&format_database_path(database), "history-")?;
-        (histories.into_iter().map(HistoryId))
+        (self.list_histories(database)?.into_iter())
             .map(|history| self.load_listing(Series { database, history }))
             .collect()
     }

@@ -54,6 +54,11 @@ pub enum Error {
         database: DatabaseId,
         backup_lsn: Lsn,
     },
+    #[error(
+        "repository {url} has a newer history of database {database} than the store, as after a return \
+         of all store nodes to disks from before an override; use a new repository or prefix"
+    )]
+    HistoryRewound { url: String, database: DatabaseId },
     #[error("an override of the quarantine has started another history of database {0}")]
     HistoryChanged(DatabaseId),
     #[error(
@@ -123,6 +128,7 @@ impl Error {
             self,
             Self::ForeignDatabase { .. }
                 | Self::LogRewound { .. }
+                | Self::HistoryRewound { .. }
                 | Self::UnknownVersion { .. }
                 | Self::Client(ClientError::Store(StoreError::PermissionDenied { .. }))
         )

@@ -83,8 +83,11 @@ impl Archive<'_> {
         if previous.is_some_and(|previous| previous.point.lsn > point.lsn) {
             return Ok(previous);
         }
-        let reusable = self.list_reusable_ranges(previous)?;
+        let mut reusable = self.list_reusable_ranges(previous)?;
         let clients = &mut vec![client.clone(); REQUEST_COUNT];
+        // An interrupted snapshot can have read them at an LSN that older disks of the store lack (R14).
+        let history = self.confirm_log(&mut clients[0])?.history;
+        reusable.retain(|name, _| history.round_down(name.lsn) == name.lsn);
         let (_, infos) =
             clients[0].list_relations(series.database, ReadPoint::ProvisionalAt(point.lsn))?;
         let planned = map_with_workers(clients, &infos, |client, info| {

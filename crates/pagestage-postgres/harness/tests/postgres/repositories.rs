@@ -1,6 +1,7 @@
 //! Continuous backups of a server's store database, and restores from their repository (P8).
 
 mod object_store;
+mod restored_store;
 mod s3;
 
 use std::fs;
