@@ -219,6 +219,25 @@ impl Stamps {
         self.add_unlisted()
     }
 
+    /// Like [`Self::replace_all`], but with a new owner. The original of a copied data directory then
+    /// takes the directories that the two share for those of another server (S13).
+    pub fn change_owner(&mut self) -> Result<()> {
+        self.remove_from_list(|_| true)?;
+        let directories = self.list_directories()?;
+        let mut paths = Vec::from_iter(
+            directories
+                .iter()
+                .map(|&directory| self.get_path(directory)),
+        );
+        // After a crash, `read_owner` must find the owner of the remaining stamps.
+        paths.sort_by_key(|path| path.ends_with("global"));
+        for path in paths.iter().filter(|path| path.is_dir()) {
+            remove_stamps(path)?;
+            state_file::sync_directory(path)?;
+        }
+        self.add_unlisted()
+    }
+
     /// Precedes the removal of the version directory of `tablespace`. Also unlists the other links
     /// to that directory, and returns all that it has unlisted.
     pub fn remove_tablespace(&mut self, tablespace: u32) -> Result<Vec<StampedDirectory>> {
@@ -246,7 +265,7 @@ impl Stamps {
     }
 }
 
-/// Removes the stamps in the unlisted version directory `path`.
+/// Removes the stamps in the unlisted directory `path`.
 pub(crate) fn remove_stamps(path: &Path) -> Result<()> {
     (list_accessible(path)?.iter())
         .filter(|name| is_stamp_name(name))

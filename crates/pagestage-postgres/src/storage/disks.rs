@@ -57,7 +57,10 @@ pub fn accept_directories() -> Result<()> {
         // The base copy of an earlier release can have key files.
         locations::mark_base_copy_foreign()?;
     }
-    stamps.add_unlisted()?;
+    match last_location::has_location_changed()? {
+        true => stamps.change_owner()?,
+        false => stamps.add_unlisted()?,
+    }
     last_location::record_location();
     let mounts = &node::get_node().header.mounts;
     (stamps.list_directories()?.into_iter())

@@ -1,6 +1,7 @@
 //! A former primary becomes a standby in its own data directory (S13).
 
 use super::*;
+use crate::restores::base_copies::create_local_tablespace;
 
 const SETTINGS: &str = "max_prepared_transactions = 2";
 const LOCAL_TABLE: &str =
@@ -198,6 +199,48 @@ fn copy_of_a_primary_rejoins_only_after_the_removal_of_the_original() -> Result<
     create_signal_file(&moved)?;
     moved.start()?;
     assert_eq!(moved.connect()?.count_rows("items")?, ITEM_COUNT);
+    Ok(())
+}
+
+#[test]
+fn original_does_not_empty_the_tablespace_of_its_promoted_copy() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
+    let disk = testbed.server.get_directory().join("disk");
+    create_local_tablespace(&testbed, &mut session, &disk)?;
+    renew_base_copy(&mut session)?;
+    let mut standby = testbed.start_standby("standby", "")?;
+    standby.stop()?;
+    testbed.server.stop()?;
+    let mut copy = Server::new(testbed.directory.get_path().join("copy"))?;
+    let directories = [standby.get_data_directory(), copy.get_data_directory()];
+    run_command(std::process::Command::new("cp").arg("-a").args(directories))?;
+    copy.start()?;
+    copy.promote()?;
+    (copy.connect()?).run_script("DELETE FROM local WHERE id = 1; CHECKPOINT")?;
+    copy.stop()?;
+
+    let result = standby.start();
+    copy.start()?;
+    assert_eq!(copy.connect()?.count_rows("local")?, ITEM_COUNT - 1);
+    assert_fails_with(result, "has the stamp of another server");
+    Ok(())
+}
+
+#[test]
+fn original_of_a_running_primary_does_not_rejoin() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("checkpoint_timeout = 1d")?;
+    let disk = testbed.server.get_directory().join("disk");
+    create_local_tablespace(&testbed, &mut session, &disk)?;
+    session.run_statement("CREATE UNLOGGED TABLE scratch TABLESPACE disk AS SELECT 1")?;
+    testbed.server.stop()?;
+    let mut copy = copy_server(&testbed, "copy")?;
+    copy.start()?;
+
+    // The copy has not completed a checkpoint, which would change the stamps.
+    create_signal_file(&testbed.server)?;
+    let result = testbed.server.start();
+    assert_eq!(copy.connect()?.count_rows("scratch")?, 1);
+    assert_fails_with(result, "is not from the last checkpoint");
     Ok(())
 }
 
