@@ -63,7 +63,7 @@ The first check compared version numbers. A builder with another `english.stop` 
 | **Digests of the mapped read-only segments, and of the data directories** | Chosen. It compares what a local build in the same session would use. It also refuses a builder for a difference that cannot matter, which costs a local build. |
 
 Both sides open each module of `pg_proc.probin` with `dlopen`, and not with `load_file`, because the `_PG_init` of some extensions ends a session that has not preloaded them.
-A missing text-search file is an error, so those are compared one by one. A missing grid or time zone silently changes a result, so those directories are compared as a whole.
+Text-search files are compared one by one, so a builder may have additional ones. It may [lack none](bugs/builder-indexes-lacked-rows.md). A missing grid or time zone silently changes a result, so those directories are compared as a whole.
 
 The review of the settings found two more faults. The worker connects as the bootstrap superuser, so `ALTER ROLE postgres SET extra_float_digits` applied to the builds of all roles.
 And a setting that only the builder rejected had the SQLSTATE of a data exception, so it ended the statement.

@@ -16,11 +16,11 @@ const READ_BUFFER_BYTES: usize = 256 << 10;
 const SKIPPED_SHARED_ENTRIES: [&str; 4] = ["doc", "locale", "man", "timezone"];
 /// Only `initdb` and `CREATE EXTENSION` read these, and the result is in the catalogs.
 const SKIPPED_SHARED_EXTENSIONS: [&str; 5] = ["bki", "control", "pl", "sample", "sql"];
-/// The machine's own time zone, and the cache of PROJ's downloads.
+/// The machine's own time zone, which is a component of its own, and the cache of PROJ's downloads.
 const SKIPPED_DATA_ENTRIES: [&str; 2] = ["localtime", "cache.db"];
 
 /// Returns a version for each data file in the server's share `directory`. A builder may have other
-/// files too, because the server raises an error for a missing one.
+/// files too, such as the dictionaries of other databases.
 pub fn describe_shared_files(directory: &Path) -> Vec<Version> {
     let is_skipped = |entry: &DirEntry| {
         let extension = entry.path().extension().unwrap_or_default();

@@ -63,6 +63,11 @@ pub struct Version {
     pub version: String,
 }
 
+impl Version {
+    /// Starts the `component` of a mapped library.
+    pub const LIBRARY_PREFIX: &str = "library ";
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct BuildResult {
     pub table_row_count: f64,

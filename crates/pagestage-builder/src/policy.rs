@@ -110,11 +110,18 @@ pub fn should_run_remote_round(
         && row_count >= wal_bytes / WAL_BYTES_PER_ROUND_TRIP
 }
 
-/// Describes the components that both machines have in different versions (B8). The build fails by
-/// itself if it needs one that the builder lacks.
+/// Describes the primary's components that the builder lacks or has in another version (B8). A missing
+/// one raises an error, but an index function can catch that and return another value.
+///
+/// The builder need not have mapped every library of the primary's session, such as a preloaded one.
+/// Equal modules need the same libraries.
 pub fn find_version_mismatch(primary: &[Version], builder: &[Version]) -> Option<String> {
     let describe_difference = |expected: &Version| {
-        let actual = (builder.iter()).find(|actual| actual.component == expected.component)?;
+        let component = &expected.component;
+        let Some(actual) = builder.iter().find(|actual| actual.component == *component) else {
+            return (!component.starts_with(Version::LIBRARY_PREFIX))
+                .then(|| format!("{component} is missing on the builder"));
+        };
         (actual.version != expected.version).then(|| {
             format!(
                 "{} has version {:?} on the builder, and {:?} on the primary",
@@ -206,7 +213,7 @@ mod tests {
     }
 
     #[test]
-    fn mismatch_names_each_component_that_both_machines_have() {
+    fn mismatch_names_each_component_except_an_unmapped_library() {
         let create_versions = |pairs: &[(&str, &str)]| {
             Vec::from_iter(pairs.iter().map(|(component, version)| Version {
                 component: (*component).into(),
@@ -216,9 +223,13 @@ mod tests {
         let primary = create_versions(&[
             ("server", "17.1"),
             ("collation de", "2.36"),
-            ("extension a", "1"),
+            ("library a", "1"),
         ]);
         assert_eq!(find_version_mismatch(&primary, &primary[..2]), None);
+        assert_eq!(
+            find_version_mismatch(&primary, &primary[..1]).unwrap(),
+            "collation de is missing on the builder"
+        );
         let builder = create_versions(&[("server", "17.2"), ("collation de", "2.41")]);
         assert_eq!(
             find_version_mismatch(&primary, &builder).unwrap(),

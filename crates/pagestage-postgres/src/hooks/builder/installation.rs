@@ -28,11 +28,23 @@ struct ProjInfo {
 /// `module_names` has the values of `pg_proc.probin`. An index can reach any of these modules, for
 /// example through a PL/pgSQL function, which has no recorded dependencies.
 pub fn describe_installation(module_names: &[String]) -> Vec<Version> {
-    let handles = Vec::from_iter(module_names.iter().filter_map(|name| open_module(name)));
+    let modules = (module_names.iter()).filter_map(|name| Some((name, open_module(name)?)));
+    let (opened_names, handles): (Vec<_>, Vec<_>) = modules.unzip();
     let share_directory = read_configuration(c"SHAREDIR");
     let mut versions = describe_shared_files(&share_directory);
+    // The digest of each is among those of the libraries, which a builder need not all have.
+    versions.extend(opened_names.into_iter().map(|name| Version {
+        component: format!("module {name}"),
+        version: String::new(),
+    }));
     let time_zones = find_system_time_zones(&read_configuration(c"CONFIGURE"))
         .unwrap_or_else(|| share_directory.join("timezone"));
+    // `AT TIME ZONE 'localtime'` is immutable, and the system's file is a link to `/etc/localtime`.
+    let local_zone = time_zones.join("localtime");
+    versions.push(describe_directories(
+        "the machine's time zone",
+        &[local_zone],
+    ));
     versions.push(describe_directories("the time zone data", &[time_zones]));
     if let Some(directories) = handles.into_iter().find_map(list_proj_directories) {
         versions.push(describe_directories("the data of PROJ", &directories));
@@ -70,7 +82,7 @@ fn read_configuration(name: &CStr) -> PathBuf {
 }
 
 /// Maps a module and its libraries, as `load_file` would, until the process exits. It does not call
-/// `_PG_init`, which changes the session and may end it. A build fails if it needs a missing module.
+/// `_PG_init`, which changes the session and may end it.
 fn open_module(name: &str) -> Option<*mut c_void> {
     // SAFETY: both variables are C strings after the settings are loaded.
     let (library_directory, search_path) = unsafe {
@@ -126,7 +138,7 @@ fn describe_mapped_libraries() -> impl Iterator<Item = Version> {
             let component = match name.split(".so").next().unwrap_or_default() {
                 "" => "the program postgres".into(),
                 "linux-vdso" => return 0,
-                stem => format!("library {stem}"),
+                stem => format!("{}{stem}", Version::LIBRARY_PREFIX),
             };
             // Relocations change the writable segments.
             let segments = std::slice::from_raw_parts(info.dlpi_phdr, info.dlpi_phnum.into())

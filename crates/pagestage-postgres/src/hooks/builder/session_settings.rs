@@ -94,6 +94,10 @@ fn restore_built_in_defaults() {
         // SAFETY: the variable is valid. A reload resets a variable that has left the file likewise.
         unsafe {
             if let PGC_S_ENV_VAR | PGC_S_GLOBAL..=PGC_S_DATABASE_USER = (*variable).source {
+                // As in `set_guc_source`. The next assignment appends the variable to `guc_nondef_list`,
+                // and a second entry would cut others from that list, which parallel workers receive.
+                let link = (*variable).nondef_link;
+                ((*link.prev).next, (*link.next).prev) = (link.next, link.prev);
                 ((*variable).source, (*variable).reset_source) = (PGC_S_DEFAULT, PGC_S_DEFAULT);
                 let (name, context) = ((*variable).name, GucContext::PGC_SUSET);
                 pg_sys::SetConfigOption(name, std::ptr::null(), context, PGC_S_DEFAULT);

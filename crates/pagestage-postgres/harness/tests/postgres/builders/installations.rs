@@ -110,10 +110,53 @@ fn builder_with_other_data_files_is_refused_by_name() -> Result<()> {
         assert_eq!(session.compare_scans("texts_words", source)?, 100);
         replace_file(&path, &original)?;
     }
+    let local_zone = copy.join("share/timezone/localtime");
+    fs::write(&local_zone, &tokyo)?;
+    let warning = rebuild_with_refusal(&testbed, &builder, "texts_words")?;
+    assert!(
+        warning.contains(": the machine's time zone has version"),
+        "{warning}"
+    );
+    fs::remove_file(local_zone)?;
     // A builder can also have the dictionaries of other databases.
     fs::write(copy.join("share/tsearch_data/other.stop"), "fox")?;
     session.run_statement("REINDEX INDEX CONCURRENTLY texts_words")?;
     assert_eq!(builder.count_builds(&testbed.server.read_log()), 1);
+    Ok(())
+}
+
+#[test]
+fn builder_without_a_module_or_a_data_file_is_refused_by_name() -> Result<()> {
+    let (testbed, mut session) = start_with_items(SETTINGS)?;
+    // The handler would hide the error about a missing file, and the index would have only nulls.
+    session.run_statement(
+        "CREATE FUNCTION parse_words(body text) RETURNS tsvector IMMUTABLE LANGUAGE plpgsql AS
+             $$ BEGIN RETURN to_tsvector('english', body); EXCEPTION WHEN OTHERS THEN RETURN NULL; END $$",
+    )?;
+    session.run_script(
+        "CREATE TABLE texts AS SELECT id, 'red fox ' || id AS body FROM generate_series(1, 100) AS id;
+         CREATE INDEX texts_words ON texts USING gin (parse_words(body))",
+    )?;
+    let copy = copy_installation(&testbed)?;
+    let builder = start_builder_from(&testbed, "other", &copy)?;
+    for (name, component) in [
+        ("lib/dict_snowball.so", "module $libdir/dict_snowball"),
+        (
+            "share/tsearch_data/english.stop",
+            "file share/tsearch_data/english.stop",
+        ),
+    ] {
+        let (path, moved_path) = (copy.join(name), copy.join("moved"));
+        fs::rename(&path, &moved_path)?;
+        let warning = rebuild_with_refusal(&testbed, &builder, "texts_words")?;
+        assert!(
+            warning.contains(&format!(": {component} is missing on the builder")),
+            "{warning}"
+        );
+        let source = "texts WHERE parse_words(body) @@ 'fox'";
+        assert_eq!(session.compare_scans("texts_words", source)?, 100);
+        fs::rename(&moved_path, &path)?;
+    }
     Ok(())
 }
 
@@ -173,14 +216,61 @@ fn defaults_that_the_session_lacks_do_not_apply_on_the_builder() -> Result<()> {
 }
 
 #[test]
+fn parallel_workers_of_a_builder_have_the_settings_of_the_session() -> Result<()> {
+    let (testbed, mut session, builder) = start_with_builder("")?;
+    // The builder resets the database's default, and then sets the same variable after `bytea_output`.
+    session.run_script(
+        "CREATE FUNCTION format_id(id int) RETURNS text IMMUTABLE PARALLEL SAFE LANGUAGE sql
+             AS 'SELECT int4send(id)::text';
+         ALTER TABLE items SET (parallel_workers = 2);
+         ALTER DATABASE postgres SET timezone = 'Asia/Tokyo'",
+    )?;
+    let mut session = testbed.connect()?;
+    session.run_script(
+        "SET bytea_output = escape; CREATE INDEX CONCURRENTLY items_text ON items (format_id(id))",
+    )?;
+    assert_eq!(builder.count_builds(&testbed.server.read_log()), 1);
+    session.run_statement("SELECT bt_index_check('items_text', true)")
+}
+
+/// Returns the rows that an index from a builder has for the null value of an undefined setting.
+fn count_rows_of_an_undefined_setting() -> Result<i64> {
+    let (testbed, mut session, builder) = start_with_builder("")?;
+    // A session loads the defaults of its role only when it connects.
+    (testbed.connect()?).run_statement("ALTER ROLE postgres SET app.tenant = 'other'")?;
+    session.run_script(
+        "CREATE FUNCTION get_tenant(id int) RETURNS text IMMUTABLE LANGUAGE sql
+             AS $$ SELECT current_setting('app.tenant', id IS NOT NULL) $$;
+         CREATE INDEX CONCURRENTLY items_tenant ON items (get_tenant(id)); SET enable_seqscan = off",
+    )?;
+    assert_eq!(builder.count_builds(&testbed.server.read_log()), 1);
+    session.count_rows("items WHERE get_tenant(id) IS NULL")
+}
+
+#[test]
+#[should_panic(expected = "the setting was not null on the builder")]
+fn known_issue_undefined_setting_is_empty_on_a_builder() {
+    let row_count = count_rows_of_an_undefined_setting().unwrap();
+    assert_eq!(
+        row_count, ITEM_COUNT,
+        "the setting was not null on the builder"
+    );
+}
+
+#[test]
 fn setting_that_the_builder_rejects_is_no_error_of_the_rows() -> Result<()> {
     let (testbed, mut session) = start_with_items(SETTINGS)?;
-    let copy = copy_installation(&testbed)?;
-    fs::remove_file(copy.join("share/timezonesets/India"))?;
-    let _builder = start_builder_from(&testbed, "other", &copy)?;
+    let _builder = testbed.start_builder("other", &[])?;
+    // The session keeps the name of the dropped configuration. A parallel worker would reject it too.
     session.run_script(&format!(
-        "SET timezone_abbreviations = 'India'; SET pagestage.build_location = auto; {CREATION}"
+        "CREATE TEXT SEARCH CONFIGURATION dropped (COPY = simple);
+         SET default_text_search_config = dropped; DROP TEXT SEARCH CONFIGURATION dropped;
+         SET max_parallel_maintenance_workers = 0; SET pagestage.build_location = auto; {CREATION}"
     ))?;
-    assert!((testbed.server.read_log()).contains("builder \"other\" has not built"));
+    let (log, expected) = (
+        testbed.server.read_log(),
+        "builder \"other\" has not built index \"items_name\": invalid value for parameter",
+    );
+    assert!(log.contains(expected), "{log}");
     check_index(&mut session)
 }
