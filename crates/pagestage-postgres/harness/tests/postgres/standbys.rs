@@ -213,6 +213,20 @@ fn cached_plan_does_not_bring_a_newer_index_to_an_open_cursor() -> Result<()> {
 }
 
 #[test]
+fn standby_plans_many_queries_beside_an_open_cursor() -> Result<()> {
+    // A backend tracks at most 100 hash table scans, and each plan scans the table of portals.
+    const QUERY_COUNT: usize = 200;
+    let (_testbed, mut primary, standby) =
+        start_without_conflicts("INSERT INTO items VALUES (0, 'first')")?;
+    let mut session = standby.wait_for_replay(&mut primary)?;
+    session.run_script("BEGIN; DECLARE ids CURSOR FOR SELECT id FROM items")?;
+    for _ in 0..QUERY_COUNT {
+        assert_eq!(session.count_rows("(TABLE items LIMIT 1) AS first")?, 1);
+    }
+    session.run_script("COMMIT")
+}
+
+#[test]
 fn cached_plan_does_not_bring_a_newer_index_to_an_imported_snapshot() -> Result<()> {
     let (_testbed, mut primary, standby) =
         start_without_conflicts("INSERT INTO items VALUES (0, 'deleted')")?;
