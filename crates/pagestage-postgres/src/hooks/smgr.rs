@@ -13,6 +13,7 @@ use pgrx::prelude::*;
 
 use crate::error::{Error, OrRaise, Result};
 use crate::ffi;
+use crate::hooks::builder;
 use crate::recovery::replay;
 use crate::shared::interrupt::{self, WaitEvent};
 use crate::shared::state::Flag;
@@ -25,7 +26,7 @@ use crate::wal::admission;
 use crate::wal::intent::{self, IntentKind};
 
 pub const CALLBACKS: pg_sys::f_smgr = pg_sys::f_smgr {
-    smgr_init: None,
+    smgr_init: Some(builder::exit_with_postmaster),
     smgr_shutdown: Some(node::detach_manager),
     smgr_open: Some(open_relation),
     smgr_close: Some(close_fork),

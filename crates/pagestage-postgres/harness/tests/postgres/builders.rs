@@ -4,8 +4,9 @@ mod failures;
 mod installations;
 mod restored_store;
 
+use nix::sys::signal::Signal;
 use pagestage_fault::{Action, ArmedFault};
-use pagestage_postgres_harness::{Builder, DATABASE, TIMEOUT, create_command};
+use pagestage_postgres_harness::{Builder, DATABASE, TIMEOUT, create_command, send_signal};
 
 use super::*;
 
@@ -446,4 +447,23 @@ fn invalid_arguments_and_a_used_directory_are_refused() -> Result<()> {
         assert_fails_with(run_command(&mut command), expected);
     }
     Ok(())
+}
+
+#[test]
+fn processes_and_files_of_a_job_end_with_its_killed_postmaster() -> Result<()> {
+    let (testbed, mut session, mut builder) = start_with_builder("pagestage.builder_timeout = 1h")?;
+    let (build, pause) =
+        start_paused_job(&testbed, &builder, CREATION, "postgres.job.pages_written")?;
+    let worker = procfs::process::Process::new(pause.wait_for_hit(TIMEOUT)? as i32)?;
+    send_signal(worker.stat()?.ppid as u32, Signal::SIGKILL)?;
+    retry_until_ok(|| {
+        ensure!(!worker.is_alive(), "worker {} still runs", worker.pid);
+        Ok(())
+    })?;
+    drop(pause);
+    build.join()?;
+    assert_eq!(builder.count_builds(&testbed.server.read_log()), 1);
+    builder.wait_for_cleanup()?;
+    builder.stop()?;
+    check_index(&mut session)
 }
