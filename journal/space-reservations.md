@@ -40,6 +40,21 @@ In the other, the full store ended the standby's reader lease while its promotio
 
 A property test found that a disk without a free byte still gave grants if the reserve was zero.
 
+## The tests of the budgets
+
+The change deleted the tests of the budgets, although most of their states still occur. A commit, a backlog or a transaction ID no longer waits on a full store, but it waits during an outage, and the store can return full.
+Pages are also refused until a server's first heartbeat has logged its reservation. The fault point `manager.heartbeat.skip_reservation` prolongs that state. The restored cases all passed without a change of the system.
+
+| State | Test |
+|---|---|
+| `DROP TABLE`, `DROP INDEX CONCURRENTLY` or `DROP SCHEMA` waits for the lock of a commit that waits for the store. | `drops_complete_behind_the_lock_of_a_commit_that_waits_for_the_store` |
+| A drop follows more WAL or pages than the log holds, with a reservation and before it. | `drop_completes_behind_more_wal_than_the_log_holds`, `drop_completes_behind_more_pages_than_the_log_holds` |
+| A drop, its event trigger, or a writer whose lock it needs has no transaction ID. | `store_that_returns_full_gives_a_drop_an_id` |
+| Drops of 1 and 30 pages follow a log's capacity of pages, and become visible without `flush_log`. | `a_full_store_refuses_growth_and_logs_writes_drops_and_aborts` |
+| Pages stay refused, an abort admits none of them, and a build behind them fails. | `refused_pages` in `crates/pagestage/tests/faults` |
+
+Two expectations have changed. The reservation now ends a refusal, and not the drop behind it. The checks that commits wait again after a drop are gone, because `is_refusing_pages` is false for every database with a reservation.
+
 ## What remains
 
 If another program takes the last byte of a disk, including the space that the node releases, the node cannot write. The replay at a start then still waits.

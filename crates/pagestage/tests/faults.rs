@@ -5,6 +5,8 @@
 mod page_cache;
 #[path = "faults/races.rs"]
 mod races;
+#[path = "faults/refused_pages.rs"]
+mod refused_pages;
 #[path = "faults/resources.rs"]
 mod resources;
 mod support;

@@ -29,7 +29,7 @@ pub use run_directory::{RunDirectory, create_command, get_build_directory, run_c
 pub use server::{Server, send_signal};
 pub use session::Session;
 use session::is_crash_error;
-pub use testbed::{DATABASE, Testbed};
+pub use testbed::{DATABASE, TEST_SETTINGS, Testbed};
 
 /// Bounds every wait for an event that must occur. It is not a performance limit.
 pub const TIMEOUT: Duration = Duration::from_secs(120);

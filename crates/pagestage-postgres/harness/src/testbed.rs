@@ -17,7 +17,7 @@ pub const DATABASE: DatabaseId = DatabaseId(0);
 
 /// Small enough that every test evicts pages and spans several segment files. With `mmap`, a
 /// destroyed server leaves no segment in `/dev/shm`.
-const TEST_SETTINGS: &str = "
+pub const TEST_SETTINGS: &str = "
     dynamic_shared_memory_type = mmap
     shared_buffers = 2MB
     pagestage.segment_size = 256kB

@@ -66,6 +66,9 @@ pub(super) fn send_heartbeats(core: &Core) -> Result<()> {
 
 /// Returns whether the store has logged the node's reservation (Q1).
 fn reserve_space(core: &Core, client: &mut StoreClient) -> bool {
+    if pagestage_fault::is_triggered("manager.heartbeat.skip_reservation") {
+        return false;
+    }
     let config = &core.node.config;
     let reserved_size = config.log.foreground_capacity
         + config.log.bulk_capacity

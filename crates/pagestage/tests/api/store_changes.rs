@@ -81,10 +81,11 @@ fn a_full_store_refuses_growth_and_logs_writes_drops_and_aborts() {
     let mut node = TestNode::start_with_cluster(TestCluster::start(1), |config| {
         config.log.foreground_capacity = convert_to_size(LOG_PAGE_COUNT.into())
     });
-    let [table, index] = [(1, 30), (2, 1)].map(|(number, page_count)| {
-        let build = node.stage_build(RelationNumber(number), page_count);
-        build.finish(|_| Ok(())).unwrap().relation
-    });
+    let [table, small_index, large_index] =
+        [(1, 30), (2, 1), (3, 30)].map(|(number, page_count)| {
+            let build = node.stage_build(RelationNumber(number), page_count);
+            build.finish(|_| Ok(())).unwrap().relation
+        });
     let build = node.stage_build(NUMBER, 1);
     restart_store_without_space(&mut node);
 
@@ -93,20 +94,27 @@ fn a_full_store_refuses_growth_and_logs_writes_drops_and_aborts() {
         node.manager.zero_extend(table, MAIN, 31),
         Err(error.clone())
     );
-    let result = (node.manager).begin_build(RelationNumber(3), BuildOptions::default());
+    let result = (node.manager).begin_build(RelationNumber(4), BuildOptions::default());
     assert_eq!(result.err(), Some(error));
-    for version in [2, 3] {
-        write_pages(&node.manager, table, 0..LOG_PAGE_COUNT, version).unwrap();
+    let fill_log = |version| {
+        for block in 0..LOG_PAGE_COUNT {
+            write_pages(&node.manager, table, block..block + 1, version).unwrap();
+        }
+    };
+    // Each drop becomes visible without `flush_log`.
+    for (index, version) in [(small_index, 4), (large_index, 2)] {
+        fill_log(version);
+        node.manager.drop_relation(index).unwrap();
+        wait_until(|| node.read_published(index.number, MAIN).map_or(Ok(()), Err));
     }
-    node.manager.drop_relation(index).unwrap();
+
+    fill_log(3);
     let build_id = build.id();
     drop(build);
     assert!(matches!(
         node.get_outcome(build_id),
         BuildOutcome::Aborted(_)
     ));
-    node.manager.flush_log().unwrap();
-    assert_eq!(node.read_published(index.number, MAIN), None);
     assert_eq!(
         node.read_published(table.number, MAIN).unwrap(),
         [&[3; 24][..], &[1; 6]].concat()

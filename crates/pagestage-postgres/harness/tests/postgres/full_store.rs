@@ -1,19 +1,20 @@
 //! On a full store or at its quota, a server refuses growth and does all other work (Q1 to Q5).
 
-use pagestage_postgres_harness::DATABASE;
+use pagestage_fault::{Action, Rule};
+use pagestage_postgres_harness::{DATABASE, TEST_SETTINGS};
 
 use super::*;
 
 /// Adds no row, and is refused like an insertion that does.
 const EMPTY_INSERTION: &str = "INSERT INTO items SELECT 0, '' WHERE false";
 
-fn wait_for_refusal(session: &mut Session) -> Result<()> {
+pub fn wait_for_refusal(session: &mut Session) -> Result<()> {
     let error = retry_until_ok(|| session.expect_error(EMPTY_INSERTION))?;
     assert_eq!(*error.code(), SqlState::DISK_FULL);
     Ok(())
 }
 
-fn fill_store(testbed: &Testbed, session: &mut Session) -> Result<()> {
+pub fn fill_store(testbed: &Testbed, session: &mut Session) -> Result<()> {
     testbed.restart_store_with_min_free_space("1 PiB")?;
     session.run_statement("SET statement_timeout = '60s'")?;
     wait_for_refusal(session)
@@ -135,6 +136,138 @@ fn every_kind_of_drop_completes() -> Result<()> {
     assert_eq!(*error.code(), SqlState::DISK_FULL);
     session.run_statement("CHECKPOINT")?;
     testbed.check_consistency()
+}
+
+#[test]
+fn drops_complete_behind_the_lock_of_a_commit_that_waits_for_the_store() -> Result<()> {
+    let (testbed, mut session) = start_with_items("shared_buffers = 64MB")?;
+    session.run_script(
+        "CREATE TABLE events (id int); CREATE TABLE visits (id int); CREATE INDEX visits_id ON visits (id);
+         CREATE SCHEMA maps; CREATE TABLE maps.places (id int); CHECKPOINT",
+    )?;
+    let mut cases = Vec::new();
+    for (change, drop_statement, lock_event) in [
+        (
+            "INSERT INTO events VALUES (1)",
+            "DROP TABLE events",
+            "relation",
+        ),
+        (
+            "INSERT INTO visits VALUES (1)",
+            "DROP INDEX CONCURRENTLY visits_id",
+            "virtualxid",
+        ),
+        (
+            "CREATE VIEW maps.constant AS SELECT 1",
+            "DROP SCHEMA maps CASCADE",
+            "object",
+        ),
+    ] {
+        let mut writer = testbed.connect()?;
+        writer.run_script(&format!("BEGIN; {change}"))?;
+        cases.push((writer, drop_statement, lock_event));
+    }
+    fill_store(&testbed, &mut session)?;
+    for (writer, drop_statement, lock_event) in cases {
+        let removal = BackgroundScript::start(&testbed, drop_statement)?;
+        outages::wait_for_event(&mut session, &format!("pid = {}", removal.pid), lock_event)?;
+        // A full store accepts a commit (Q2), so only an outage makes one wait.
+        testbed.begin_outage()?;
+        let commit = BackgroundScript::start_in(writer, "COMMIT")?;
+        outages::wait_for_event(&mut session, &format!("pid = {}", commit.pid), "SyncRep")?;
+        testbed.cluster.up()?;
+        removal.join()?;
+        commit.join()?;
+        wait_for_refusal(&mut session)?;
+    }
+    session.run_statement("CHECKPOINT")?;
+    testbed.check_consistency()
+}
+
+/// Drops `items` behind the records that `create_backlog` adds during an outage, from which the store
+/// returns full. In a second run the store refuses those records until the server's reservation arrives.
+fn check_drop_behind_backlog(
+    settings: &str,
+    setup_script: &str,
+    create_backlog: fn(&mut Session) -> Result<()>,
+) -> Result<()> {
+    for is_reservation_delayed in [false, true] {
+        let mut testbed = Testbed::create(&format!(
+            "{TEST_SETTINGS}\nautovacuum = off\npagestage.log_capacity = 64kB\n{settings}"
+        ))?;
+        let faults = testbed.server.enable_faults()?;
+        let arm_delay = || {
+            faults.arm_point(
+                "manager.heartbeat.skip_reservation",
+                Rule::always(Action::Trigger),
+            )
+        };
+        let delay = is_reservation_delayed.then(arm_delay).transpose()?;
+        testbed.start_server()?;
+        let mut session = testbed.connect()?;
+        session.run_script(&format!(
+            "CREATE TABLE items (id int, name text STORAGE PLAIN); {}; CHECKPOINT; {setup_script}",
+            format_insert("items", 1, ITEM_COUNT)
+        ))?;
+        let number: i64 =
+            session.query_value("SELECT pagestage_relation_number('items')::bigint")?;
+        testbed.begin_outage()?;
+        create_backlog(&mut session)?;
+        let removal = unstored_wal::start_waiting(&testbed, &mut session, "DROP TABLE items")?;
+        testbed.restart_store_with_min_free_space("1 PiB")?;
+        if let Some(delay) = delay {
+            // Each hit follows a heartbeat that the store has answered.
+            let expected_count = delay.count_hits() + 8;
+            retry_until_ok(|| {
+                ensure!(delay.count_hits() >= expected_count, "too few heartbeats");
+                Ok(())
+            })?;
+            assert!(
+                !removal.thread.is_finished(),
+                "the store has refused no page"
+            );
+        }
+        removal.join()?;
+        retry_until_ok(|| {
+            let relations = testbed.list_visible_relations()?;
+            ensure!(
+                !relations.contains_key(&(number as u64)),
+                "relation {number} is still visible"
+            );
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn drop_completes_behind_more_wal_than_the_log_holds() -> Result<()> {
+    check_drop_behind_backlog(
+        "shared_buffers = 128MB\nmax_wal_size = 1GB",
+        "CREATE TABLE local (payload text) TABLESPACE pg_default; CHECKPOINT",
+        |session| {
+            session.run_script(
+                "SET synchronous_commit = local;
+                 INSERT INTO local SELECT repeat('x', 1000) FROM generate_series(1, 32000);
+                 RESET synchronous_commit",
+            )
+        },
+    )
+}
+
+#[test]
+fn drop_completes_behind_more_pages_than_the_log_holds() -> Result<()> {
+    let setup_script = "CREATE TABLE copy (LIKE items); INSERT INTO copy TABLE items";
+    check_drop_behind_backlog(
+        "shared_buffers = 64MB\nbgwriter_lru_maxpages = 0",
+        setup_script,
+        |session| {
+            // The checkpoint fills the node's log with pages.
+            session.run_statement("SET statement_timeout = '2s'")?;
+            session.expect_error("CHECKPOINT")?;
+            session.run_statement("RESET statement_timeout")
+        },
+    )
 }
 
 #[test]

@@ -183,6 +183,48 @@ fn successor_assigns_no_id_until_the_store_has_its_skip() -> Result<()> {
     writer.join()
 }
 
+/// A full store accepts the WAL that releases further IDs (Q2), so only an outage exhausts them.
+#[test]
+fn store_that_returns_full_gives_a_drop_an_id() -> Result<()> {
+    let testbed = Testbed::start("autovacuum = off\nshared_buffers = 64MB")?;
+    let mut session = testbed.connect()?;
+    session.run_script(
+        "CREATE TABLE items (id int, name text);
+         CREATE SCHEMA old; CREATE TABLE old.events (id int); CREATE TABLE events AS SELECT 1 id;
+         CREATE TABLE audited (id int); CREATE TABLE audit (id int) TABLESPACE pg_default",
+    )?;
+    session.run_statement(
+        "CREATE FUNCTION audit_ddl() RETURNS event_trigger LANGUAGE plpgsql
+         AS 'BEGIN INSERT INTO audit VALUES (1); END'",
+    )?;
+    session.run_script(
+        "CREATE EVENT TRIGGER audit ON ddl_command_start WHEN TAG IN ('DROP TABLE')
+         EXECUTE FUNCTION audit_ddl(); TABLE events; CHECKPOINT",
+    )?;
+    full_store::fill_store(&testbed, &mut session)?;
+    for statement in ["DROP SCHEMA old CASCADE", "DROP TABLE audited"] {
+        testbed.begin_outage()?;
+        exhaust_ids(&testbed, &mut session)?;
+        let removal = start_waiting(&testbed, &mut session, statement)?;
+        testbed.cluster.up()?;
+        removal.join()?;
+    }
+    assert_eq!(session.count_rows("audit")?, 1);
+
+    // The drop has its ID, and waits for the lock of a writer that has none.
+    let mut dropper = testbed.connect()?;
+    dropper.run_script("SET event_triggers = off; BEGIN; SELECT txid_current()")?;
+    testbed.begin_outage()?;
+    exhaust_ids(&testbed, &mut session)?;
+    let writer = start_waiting(&testbed, &mut session, "DELETE FROM events")?;
+    let removal = BackgroundScript::start_in(dropper, "DROP TABLE events; COMMIT")?;
+    wait_for_event(&mut session, &format!("pid = {}", removal.pid), "relation")?;
+    testbed.cluster.up()?;
+    removal.join()?;
+    writer.join()?;
+    full_store::wait_for_refusal(&mut session)
+}
+
 #[test]
 fn wait_for_an_id_ends_at_a_cancel_a_timeout_and_an_exit() -> Result<()> {
     let testbed = Testbed::start("autovacuum = off")?;
