@@ -63,3 +63,4 @@ A quota does not count extents before their commit. An overlapped build of 8 MiB
 The uploads of a remote builder are still checked only at their commit.
 
 The first start after an upgrade writes the control page before the server reserves space, and so waited on a full store. That write now makes a reservation of one page when it is refused.
+[Restores and promotions](bugs/restore-refused-without-reservation.md) use the same write.

@@ -6,12 +6,13 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use pagestage_client::{ClientConfig, ClientError, StoreClient};
+use pagestage_client::{ClientConfig, ClientError, Route, StoreClient};
 use pagestage_pgdata::layout::{IMPORT_MARKER_RELATION, is_hidden};
 use pagestage_pgdata::{
     RestoreOptions, RunId, Snapshot, StoredControl, hold_writer_lease, state_file,
     unfinished_directory,
 };
+use pagestage_proto::admin::{AdminRequest, AdminResponse};
 use pagestage_proto::{
     DatabaseId, Fork, HistoryId, Lsn, PAGE_SIZE, ReadPoint, Record, RelationId, RelationInfo,
     StoreError, Visibility, WriterEpoch, WriterId,
@@ -255,12 +256,9 @@ impl<'a> Restore<'a> {
         )?;
         hold_writer_lease(&mut client, writer, |client| {
             check_empty(client, database)?;
-            match pagestage_pgdata::check_store_space(client, database) {
-                Err(pagestage_pgdata::Error::StoreFull(_)) => {
-                    return Err(Error::StoreFull(database));
-                }
-                result => result?,
-            }
+            // An import follows no grants, so a full store must refuse its pages (Q2).
+            client.reserve_space(writer, 0)?;
+            check_store_space(client, database)?;
             let old_relations = list_relations(client, database)?;
             // A server refuses a store whose log ends before an LSN that its WAL names.
             client.skip_lsns(writer, self.selection.lsn)?;
@@ -373,6 +371,17 @@ impl Destination {
                     drop_relations(relations)
                 });
         }
+    }
+}
+
+/// Fails if the store refuses the pages of `database`.
+fn check_store_space(client: &mut StoreClient, database: DatabaseId) -> Result<()> {
+    match client.send_admin_request(Route::Leader(database), AdminRequest::GetNodeStatus)? {
+        AdminResponse::NodeStatus(status) if status.full_databases.contains(&database) => {
+            Err(Error::StoreFull(database))
+        }
+        AdminResponse::NodeStatus(_) => Ok(()),
+        _ => Err(ClientError::UnexpectedResponse.into()),
     }
 }
 

@@ -40,11 +40,6 @@ pub enum Error {
     IncompleteImport(DatabaseId),
     #[error("store database {database} has reclaimed the WAL at byte position {position}")]
     WalReclaimed { database: DatabaseId, position: u64 },
-    #[error(
-        "the store has no space for new pages of database {0}, so no server could start; drop relations \
-         on the running primary, add disk space, or lower replication.min_free_space on the store nodes"
-    )]
-    StoreFull(DatabaseId),
     #[error("directory {0:?} is not empty")]
     DirectoryNotEmpty(PathBuf),
     #[error(

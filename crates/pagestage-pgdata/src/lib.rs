@@ -44,8 +44,7 @@ pub use followed_run::FollowedRun;
 pub use mark_scan::{MarkScan, TimedRecord};
 pub use refresh::{clear_directory, refresh_data_directory};
 pub use restore::{
-    RestoreOptions, RestoreReport, check_store_space, format_setting, rehearse_restore,
-    restore_data_directory,
+    RestoreOptions, RestoreReport, format_setting, rehearse_restore, restore_data_directory,
 };
 pub use snapshot::{Attachment, Snapshot, hold_writer_lease};
 pub use tablespace_mapping::{

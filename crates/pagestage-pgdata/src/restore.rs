@@ -9,8 +9,7 @@ use std::io::Read;
 use std::path::{Component, Path, PathBuf};
 
 use pagestage::ClientConfig;
-use pagestage_client::{ClientError, LeaseKeeper, Route, StoreClient};
-use pagestage_proto::admin::{AdminRequest, AdminResponse};
+use pagestage_client::{ClientError, LeaseKeeper, StoreClient};
 use pagestage_proto::{DatabaseHistory, DatabaseId, RelationId, StoreError, WriterId};
 use serde::Serialize;
 
@@ -129,19 +128,6 @@ fn fill_directory<T>(
     })
 }
 
-/// Precedes the fence of a primary.
-///
-/// A full store would refuse the control page, and only the running primary can drop a relation.
-pub fn check_store_space(client: &mut StoreClient, database: DatabaseId) -> Result<()> {
-    match client.send_admin_request(Route::Leader(database), AdminRequest::GetNodeStatus)? {
-        AdminResponse::NodeStatus(status) if status.full_databases.contains(&database) => {
-            Err(Error::StoreFull(database))
-        }
-        AdminResponse::NodeStatus(_) => Ok(()),
-        _ => Err(ClientError::UnexpectedResponse.into()),
-    }
-}
-
 /// Only a restore that fences the server can use the fallback, because later WAL must be deleted.
 pub(crate) fn get_archives(
     snapshot: &Snapshot,
@@ -214,11 +200,8 @@ impl Restore<'_> {
                 snapshot.read_tablespace_changes(client, &mut self.history)?;
                 prepare_new_locations(options, self.files.locations.clone(), &self.history)
             }
-            Step::CheckStoreSpace => {
-                pagestage_fault::hit("postgres.restore.files_written");
-                check_store_space(client, options.database)
-            }
             Step::Attach => {
+                pagestage_fault::hit("postgres.restore.files_written");
                 let request = client.prepare_attach(options.database, self.writer_id, true)?;
                 new_attachment = Some(Attachment::attach(client, &request)?);
                 Ok(())

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, Read};
 use std::ops::Range;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pagestage_client::{AttachRequest, ClientError, LogAppender, StoreClient};
 use pagestage_proto::{
@@ -346,13 +346,22 @@ pub struct ControlWrite {
 impl ControlWrite {
     /// Fails with [`ClientError::Timeout`] after `timeout`, and can then be called again.
     pub fn wait_until_durable(&mut self, timeout: Duration) -> Result<Lsn> {
-        // The database has no reservation, as after an upgrade (Q2). The server later replaces this one.
-        if self.appender.is_store_full() {
-            let writer = self.appender.get_submitted_log().get_writer();
-            self.client.set_timeout(Some(timeout));
-            (self.client).reserve_space(writer, pagestage_proto::PAGE_SIZE as u64)?;
+        let (deadline, mut has_reservation) = (Instant::now() + timeout, false);
+        while self.appender.get_durable_lsn() < self.lsn {
+            let remaining =
+                (deadline.checked_duration_since(Instant::now())).ok_or(ClientError::Timeout {
+                    timeout,
+                    last_error: None,
+                })?;
+            // The database has no reservation, as after an upgrade (Q2). The server later replaces this one.
+            if self.appender.is_store_full() && !has_reservation {
+                let writer = self.appender.get_submitted_log().get_writer();
+                self.client.set_timeout(Some(remaining));
+                self.client.reserve_space(writer, PAGE_SIZE as u64)?;
+                has_reservation = true;
+            }
+            self.appender.wait_for_progress(remaining, None)?;
         }
-        self.appender.append_records(Vec::new(), timeout)?;
         Ok(self.lsn)
     }
 }

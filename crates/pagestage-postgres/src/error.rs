@@ -272,7 +272,6 @@ impl Error {
     pub fn get_sql_state(&self) -> PgSqlErrorCode {
         match self {
             _ if self.is_disk_full() => ERRCODE_DISK_FULL,
-            Self::DataDirectory(pagestage_pgdata::Error::StoreFull(_)) => ERRCODE_DISK_FULL,
             Self::BuildTooLarge(_) => ERRCODE_DISK_FULL,
             Self::TooManyTablespaces(_) => ERRCODE_PROGRAM_LIMIT_EXCEEDED,
             Self::Manager(error) => get_manager_sql_state(error),

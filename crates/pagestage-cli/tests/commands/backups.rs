@@ -673,21 +673,36 @@ fn full_repository_and_full_store_fail_clearly_and_lose_nothing() {
         (windows, Vec::new())
     );
 
-    let restart_store = |size: &str| {
+    let restart_store = |log_size: &str, bulk_size: &str| {
         site.cluster.down().unwrap();
-        let overrides =
-            format!("replication.min_free_space = '{size}'\nbulk.min_free_space = '{size}'")
-                .parse()
-                .unwrap();
+        let overrides = format!(
+            "replication.min_free_space = '{log_size}'\nbulk.min_free_space = '{bulk_size}'"
+        )
+        .parse()
+        .unwrap();
         (site.cluster.list_store_nodes().into_iter())
             .for_each(|node| site.cluster.override_config(node, &overrides).unwrap());
         site.cluster.up().unwrap();
     };
-    restart_store("1PiB");
-    site.restore_database(1, "")
-        .assert_error(1, "the store has no space for the restore into database 1");
-    assert_eq!(site.read_contents(DatabaseId(1), None), Contents::new());
-    restart_store("1MiB");
+    // An earlier writer has left a reservation in the empty database 2, so its log would accept pages.
+    let mut client = site.cluster.create_client().unwrap();
+    let writer_id = pagestage_proto::WriterId(1);
+    let (writer, _) = client
+        .attach_writer(DatabaseId(2), writer_id, true)
+        .unwrap();
+    client.reserve_space(writer, 1 << 20).unwrap();
+    client.release_read_lease(writer).unwrap();
+    for (database, bulk_size) in [(1, "1PiB"), (2, "1MiB")] {
+        restart_store("1PiB", bulk_size);
+        let message = format!("the store has no space for the restore into database {database}");
+        site.restore_database(database, "")
+            .assert_error(1, &message);
+        assert_eq!(
+            site.read_contents(DatabaseId(database), None),
+            Contents::new()
+        );
+    }
+    restart_store("1MiB", "1MiB");
     site.assert_restores(1, "", &expected);
 }
 

@@ -22,7 +22,6 @@ pub enum Step {
     AwaitWal(u64),
     /// Fails if the redo of the remaining WAL would also fail in the crash recovery of a primary.
     CheckRemainingWal,
-    CheckStoreSpace,
     /// Keeps the standby's pages readable. The service may not have noticed that its lease has expired.
     LeaseBase,
     SaveWriterId,
@@ -65,7 +64,6 @@ impl LocalState for PromotionState {
                 steps.extend([
                     Step::AwaitWal(store.wal_end),
                     Step::CheckRemainingWal,
-                    Step::CheckStoreSpace,
                     Step::LeaseBase,
                     Step::SaveWriterId,
                     // The file is written first, so a start recognizes this run in the control page.

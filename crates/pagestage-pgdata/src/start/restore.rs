@@ -24,7 +24,6 @@ pub enum Step {
     WriteFile(StateFile),
     /// Creates the directories of the tablespaces that only the WAL has, and fails if one is in use.
     PrepareLocations,
-    CheckStoreSpace,
     /// Ends the server's epoch.
     Attach,
     /// Also deletes the WAL that does not continue the fallback.
@@ -65,7 +64,7 @@ impl LocalState for RestoreState {
             Stage::Unpacked => {
                 // Before the fence, so that a full disk or an occupied tablespace leaves the server running.
                 steps.extend(identity_steps);
-                steps.extend([Step::PrepareLocations, Step::CheckStoreSpace, Step::Attach]);
+                steps.extend([Step::PrepareLocations, Step::Attach]);
                 Ok(Some(Stage::Attached))
             }
             Stage::Attached => {

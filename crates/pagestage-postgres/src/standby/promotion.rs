@@ -12,8 +12,7 @@ use pagestage_pgdata::start::promotion::{
 use pagestage_pgdata::start::{StoreState, plan_start};
 use pagestage_pgdata::state_file::RunState;
 use pagestage_pgdata::{
-    Attachment, FollowedRun, RunId, Snapshot, TablespaceMapping, check_store_space,
-    create_private_directory,
+    Attachment, FollowedRun, RunId, Snapshot, TablespaceMapping, create_private_directory,
 };
 use pagestage_proto::{DatabaseHistory, Lsn, ReaderLease, WriterId};
 use pgrx::prelude::*;
@@ -145,11 +144,8 @@ impl Promotion {
             Step::CheckRemainingWal => {
                 self.remaining_wal = Some(check_remaining_wal(self.remaining_wal.take())?)
             }
-            Step::CheckStoreSpace => {
-                pagestage_fault::hit("postgres.promotion.checked");
-                retry_on_timeout(|| Ok(check_store_space(client, config.database)?))?;
-            }
             Step::LeaseBase => {
+                pagestage_fault::hit("postgres.promotion.checked");
                 let lsn = Some(read_only::get_attachment()?.get_statistics().base_lsn);
                 LEASE.set(Some(retry_on_timeout(|| {
                     Ok(client.acquire_reader_lease(

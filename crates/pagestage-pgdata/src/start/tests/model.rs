@@ -488,7 +488,7 @@ impl World {
                 Attach => world.attach_writer(),
                 WriteControl(control) => store.write_control(*control),
                 ConfirmRun(run) => directory.confirm_run(run, store),
-                CheckRemainingWal | CheckStoreSpace | LeaseBase | SaveWriterId => {}
+                CheckRemainingWal | LeaseBase | SaveWriterId => {}
             }
             Ok(())
         };
@@ -549,7 +549,7 @@ impl World {
                 Attach => world.attach_writer(),
                 WriteControl(control) => store.write_control(*control),
                 CompleteDirectory => directory.is_complete = true,
-                SaveWriterId | PrepareLocations | CheckStoreSpace => {}
+                SaveWriterId | PrepareLocations => {}
             }
             Ok(())
         };

@@ -139,17 +139,46 @@ fn last_release_opens_on_a_full_store() -> Result<()> {
         let (mut testbed, _) = unpack_fixture(FIXTURES[FIXTURES.len() - 1], state)?;
         testbed.restart_store_with_min_free_space("1 PiB")?;
         testbed.server.start()?;
-        let mut session = testbed.connect()?;
-        session.run_statement("COMMIT PREPARED 'pending'")?;
-        assert_eq!(
-            session.count_rows("items WHERE name = 'item'")?,
-            session.count_rows(&format!("generate_series(1, 20000) id WHERE {id_filter}"))?
-        );
-        let error = session.expect_error("INSERT INTO items SELECT * FROM items WHERE false")?;
-        assert_eq!(*error.code(), SqlState::DISK_FULL);
-        session.run_script("DROP TABLE items; CHECKPOINT")?;
+        check_full_store(&testbed, id_filter)?;
     }
     Ok(())
+}
+
+/// Checks that the server has the rows of `id_filter`, refuses growth, and can free space.
+fn check_full_store(testbed: &Testbed, id_filter: &str) -> Result<()> {
+    let mut session = testbed.connect()?;
+    session.run_statement("COMMIT PREPARED 'pending'")?;
+    assert_eq!(
+        session.count_rows("items WHERE name = 'item'")?,
+        session.count_rows(&format!("generate_series(1, 20000) id WHERE {id_filter}"))?
+    );
+    let error = session.expect_error("INSERT INTO items SELECT * FROM items WHERE false")?;
+    assert_eq!(*error.code(), SqlState::DISK_FULL);
+    session.run_script("DROP TABLE items; CHECKPOINT")
+}
+
+/// Restores the crashed server of the last release on a full store, and starts it.
+fn restore_last_release_on_a_full_store(restore_options: &[&str]) -> Result<Testbed> {
+    let (mut testbed, mappings) = unpack_fixture(FIXTURES[FIXTURES.len() - 1], "crashed")?;
+    testbed.restart_store_with_min_free_space("1 PiB")?;
+    testbed.server.delete_files()?;
+    let mut command = testbed.create_restore_command(&testbed.server);
+    run_command(command.args(mappings).args(restore_options))?;
+    testbed.server.start()?;
+    Ok(testbed)
+}
+
+#[test]
+fn last_release_is_restored_on_a_full_store() -> Result<()> {
+    let testbed = restore_last_release_on_a_full_store(&[])?;
+    check_full_store(&testbed, CRASHED_ID_FILTER)
+}
+
+#[test]
+fn standby_of_the_last_release_is_promoted_on_a_full_store() -> Result<()> {
+    let testbed = restore_last_release_on_a_full_store(&["--standby"])?;
+    testbed.server.promote()?;
+    check_full_store(&testbed, CRASHED_ID_FILTER)
 }
 
 #[test]
