@@ -37,7 +37,7 @@ impl Demands {
 
 thread_local! {
     /// Those of the outermost statement that has any, and its transaction nesting level. The triggers
-    /// of a drop or a deletion thus do not make it fail.
+    /// of a drop or a deletion thus do not make it fail on a full store.
     static STATEMENT: Cell<Option<(Demands, i32)>> = const { Cell::new(None) };
 }
 
@@ -103,17 +103,41 @@ pub fn admit_read(block_count: u32) -> Result<()> {
 
 /// Precedes the growth of a main fork that is not temporary, and the start of a staged build.
 pub fn admit_extension(block_count: u32) -> Result<()> {
-    acquire_space(get_demands().extension, block_count)
+    let demand = get_demands().extension;
+    // A deletion itself adds no block. Its triggers can add any number, so the quota applies to them (Q5).
+    if demand == Some(Cleanup)
+        && block_count > 0
+        && can_fail()
+        && node::get_manager()?.get_remaining_quota_bytes() == 0
+        && !is_foreign_key_action()
+    {
+        return Err(pagestage::Error::DatabaseQuotaExceeded.into());
+    }
+    acquire_space(demand, block_count)
 }
 
-fn acquire_space(demand: Option<SpaceDemand>, block_count: u32) -> Result<()> {
-    // SAFETY: reads process-local state. Redo, a commit and an abort cannot handle an error.
-    let can_fail = || unsafe {
+/// Returns whether the running query is an action such as `ON DELETE SET NULL`, and not a user's
+/// trigger inside one. Such an action writes one version of each referencing row.
+fn is_foreign_key_action() -> bool {
+    // SAFETY: both read process-local variables, and `pg_trigger_depth` ignores its argument.
+    unsafe {
+        pg_sys::InNoForceRLSOperation()
+            && pg_sys::pg_trigger_depth(std::ptr::null_mut()).value() == 1
+    }
+}
+
+/// Redo, a commit and an abort cannot handle an error.
+fn can_fail() -> bool {
+    // SAFETY: reads process-local state.
+    unsafe {
         pg_sys::IsUnderPostmaster
             && pg_sys::CritSectionCount == 0
             && pg_sys::IsTransactionState()
             && !pg_sys::RecoveryInProgress()
-    };
+    }
+}
+
+fn acquire_space(demand: Option<SpaceDemand>, block_count: u32) -> Result<()> {
     match demand {
         Some(demand) if can_fail() => {
             Ok(node::get_manager()?.acquire_space(demand, block_count.into())?)

@@ -43,13 +43,17 @@ impl Node {
         }
     }
 
+    fn get_remaining_quota_bytes(&self) -> u64 {
+        // The first grant precedes the first lease.
+        match self.header.read_lease_end_ms.load(SeqCst) {
+            0 => u64::MAX,
+            _ => self.header.remaining_quota_bytes.load(SeqCst),
+        }
+    }
+
     /// Precedes the publish of `page_count` pages (Q5).
     pub(crate) fn check_database_quota(&self, page_count: u64) -> Result<()> {
-        // The first grant precedes the first lease.
-        let has_grant = self.header.read_lease_end_ms.load(SeqCst) != 0;
-        match has_grant
-            && page_count * PAGE_SIZE as u64 > self.header.remaining_quota_bytes.load(SeqCst)
-        {
+        match page_count * PAGE_SIZE as u64 > self.get_remaining_quota_bytes() {
             true => Err(Error::DatabaseQuotaExceeded),
             false => Ok(()),
         }
@@ -84,6 +88,11 @@ impl StorageManager {
     /// Returns the state of the store's space at the last heartbeat.
     pub fn get_space_state(&self) -> SpaceState {
         self.inner.node.get_space_state()
+    }
+
+    /// Returns the bytes that the database's quota left at the last heartbeat, or `u64::MAX` without a quota.
+    pub fn get_remaining_quota_bytes(&self) -> u64 {
+        self.inner.node.get_remaining_quota_bytes()
     }
 
     /// Admits work that adds or changes `page_count` pages, or fails if the store has no space for

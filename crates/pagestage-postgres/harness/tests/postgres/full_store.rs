@@ -6,7 +6,7 @@ use pagestage_postgres_harness::{DATABASE, TEST_SETTINGS};
 use super::*;
 
 /// Adds no row, and is refused like an insertion that does.
-const EMPTY_INSERTION: &str = "INSERT INTO items SELECT 0, '' WHERE false";
+pub const EMPTY_INSERTION: &str = "INSERT INTO items SELECT 0, '' WHERE false";
 
 pub fn wait_for_refusal(session: &mut Session) -> Result<()> {
     let error = retry_until_ok(|| session.expect_error(EMPTY_INSERTION))?;
@@ -328,32 +328,47 @@ fn quota_stops_a_running_statement_until_it_is_removed() -> Result<()> {
     testbed.check_consistency()
 }
 
-/// Returns the bytes that a `DELETE` trigger adds to a table of a database that is over its quota.
-fn measure_trigger_growth_over_quota() -> Result<i64> {
+#[test]
+fn quota_refuses_the_growth_by_a_trigger_but_no_deletion() -> Result<()> {
     let (testbed, mut session) = start_with_items("")?;
-    session.run_statement("CREATE TABLE archive (payload text STORAGE PLAIN)")?;
-    session.run_statement(
-        "CREATE FUNCTION archive_item() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
-         INSERT INTO archive SELECT repeat('x', 4000) FROM generate_series(1, 1000); RETURN NULL; END$$",
+    // The pages of `notes` are full, so `SET NULL` must extend it.
+    session.run_script(
+        "CREATE TABLE archive (payload text STORAGE PLAIN); CREATE UNIQUE INDEX ON items (id);
+         CREATE TABLE notes (item int REFERENCES items (id) ON DELETE SET NULL);
+         INSERT INTO notes SELECT 2 FROM generate_series(1, 10000);
+         CREATE TABLE parts (item int REFERENCES items (id) ON DELETE CASCADE); INSERT INTO parts VALUES (3), (4)",
     )?;
     session.run_statement(
-        "CREATE TRIGGER archive AFTER DELETE ON items FOR EACH ROW EXECUTE FUNCTION archive_item()",
+        "CREATE FUNCTION archive_item() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+         INSERT INTO archive SELECT repeat('x', 4000) FROM generate_series(1, 1000); RETURN OLD; END$$",
+    )?;
+    session.run_script(
+        "CREATE TRIGGER archive AFTER DELETE ON items FOR EACH ROW WHEN (OLD.id = 1) EXECUTE FUNCTION archive_item();
+         CREATE TRIGGER archive BEFORE DELETE ON parts FOR EACH ROW WHEN (OLD.item = 3) EXECUTE FUNCTION archive_item()",
     )?;
     set_quota(&testbed, Some(0))?;
     wait_for_refusal(&mut session)?;
-    // A refusal of the deletion would also enforce the quota.
-    let result = session.run_statement("DELETE FROM items WHERE id = 1");
-    let growth_bytes = session.query_value("SELECT pg_relation_size('archive')")?;
-    assert!(result.is_ok() || growth_bytes == 0, "{result:?}");
-    Ok(growth_bytes)
-}
-
-#[test]
-#[should_panic(expected = "the trigger has grown a database over its quota")]
-fn known_issue_delete_trigger_exceeds_the_quota() {
-    let growth_bytes = measure_trigger_growth_over_quota().unwrap();
+    for statement in [
+        "DELETE FROM items WHERE id = 1",
+        "DELETE FROM items WHERE id = 3",
+        "WITH copied AS (INSERT INTO archive SELECT name FROM items) DELETE FROM items WHERE id = 5",
+    ] {
+        let error = session.expect_error(statement)?;
+        assert!(error.message().contains("quota"), "{statement}: {error}");
+        assert_eq!(*error.code(), SqlState::DISK_FULL);
+    }
     assert_eq!(
-        growth_bytes, 0,
-        "the trigger has grown a database over its quota"
+        session.query_value::<i64>("SELECT pg_relation_size('archive')")?,
+        0
     );
+    session.run_statement("DELETE FROM items WHERE id IN (2, 4, 5)")?;
+    assert_eq!(session.count_rows("notes WHERE item IS NULL")?, 10000);
+
+    // Without a quota, a full store still permits the triggers of a deletion.
+    set_quota(&testbed, None)?;
+    retry_until_ok(|| session.run_statement(EMPTY_INSERTION))?;
+    fill_store(&testbed, &mut session)?;
+    session.run_statement("DELETE FROM items WHERE id IN (1, 3)")?;
+    assert_eq!(session.count_rows("archive")?, 2000);
+    Ok(())
 }
