@@ -60,7 +60,7 @@ Two expectations have changed. The reservation now ends a refusal, and not the d
 If another program takes the last byte of a disk, including the space that the node releases, the node cannot write. The replay at a start then still waits.
 
 A quota does not count extents before their commit. An overlapped build of 8 MiB uploaded all of its pages under a quota of 1.6 MiB, so the passes before `finish` now stop at the quota.
-The uploads of a remote builder are still checked only at their commit.
+A [builder](bugs/builder-upload-exceeded-quota.md) checks the quota before its upload.
 
 The first start after an upgrade writes the control page before the server reserves space, and so waited on a full store. That write now makes a reservation of one page when it is refused.
 [Restores and promotions](bugs/restore-refused-without-reservation.md) use the same write.

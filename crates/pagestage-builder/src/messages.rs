@@ -19,8 +19,9 @@ pub enum Command {
     /// Inserts the versions of these rows that the last snapshot sees; answered with
     /// [`Reply::Inserted`].
     Insert(Vec<RowId>),
-    /// Answered with [`Reply::Uploaded`]. Only another `Upload` can follow.
-    Upload,
+    /// Answered with [`Reply::Uploaded`], or with [`Reply::TooLarge`] if the index has more than
+    /// `max_bytes` (Q5). Only another `Upload` can follow.
+    Upload { max_bytes: u64 },
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -92,6 +93,8 @@ pub enum Reply {
     Uploaded(Manifest),
     /// It can also come without a command. The job has ended.
     Failed(Failure),
+    /// The builder has uploaded nothing.
+    TooLarge,
 }
 
 /// A reply, and the notices and warnings since the previous one.

@@ -91,8 +91,11 @@ impl<'a> Job<'a> {
         self.run_rounds(index_oid, specification.wal_position)?;
         for _ in 0..MAX_UPLOAD_COUNT {
             self.progress.phase = BuildPhase::Uploading;
-            let Reply::Uploaded(manifest) = self.run_command(Command::Upload)? else {
-                return Err(create_protocol_failure());
+            let max_bytes = node::get_manager()?.get_remaining_quota_bytes();
+            let manifest = match self.run_command(Command::Upload { max_bytes })? {
+                Reply::Uploaded(manifest) => manifest,
+                Reply::TooLarge => return Err(pagestage::Error::DatabaseQuotaExceeded.into()),
+                _ => return Err(create_protocol_failure()),
             };
             pagestage_fault::hit("postgres.job.uploaded");
             if self.prepare_upload(manifest)? {

@@ -90,8 +90,11 @@ impl Link {
     }
 
     /// The index's buffers must be flushed.
-    pub fn upload_index(&mut self) -> Reply {
+    pub fn upload_index(&mut self, max_bytes: u64) -> Reply {
         let relation = *self.relation.get().expect("an upload follows the build");
+        if measure_relation_bytes(&self.attachment, relation) > max_bytes {
+            return Reply::TooLarge;
+        }
         // SAFETY: the sets are initialized before their use. The upload's threads inherit the mask,
         // and the handler of SIGQUIT only ends the process.
         let result = unsafe {
@@ -172,16 +175,21 @@ fn receive_inputs(
     stop_server(node);
 }
 
+fn measure_relation_bytes(attachment: &ReadOnlyNode, relation: RelationId) -> u64 {
+    let descriptor = attachment.lookup_relation(relation.number);
+    let sizes = descriptor
+        .into_iter()
+        .flat_map(|descriptor| descriptor.fork_sizes);
+    sizes.flatten().map(u64::from).sum::<u64>() * PAGE_SIZE as u64
+}
+
 fn send_statuses(
     attachment: &ReadOnlyNode,
     relation: &OnceLock<RelationId>,
     control: &PublishControl,
 ) {
     loop {
-        let descriptor = (relation.get()).and_then(|id| attachment.lookup_relation(id.number));
-        let sizes = descriptor
-            .into_iter()
-            .flat_map(|descriptor| descriptor.fork_sizes);
+        let total_bytes = (relation.get()).map_or(0, |id| measure_relation_bytes(attachment, *id));
         let values = PROGRESS_VALUES.load(SeqCst);
         send_output(&WorkerOutput::Status(JobStatus {
             heartbeat_count: 0,
@@ -191,7 +199,7 @@ fn send_statuses(
                 // SAFETY: each parameter is an index of the array. A torn value is only displayed.
                 false => unsafe { values.add(index as usize).read_volatile() },
             }),
-            total_bytes: sizes.flatten().map(u64::from).sum::<u64>() * PAGE_SIZE as u64,
+            total_bytes,
             published_bytes: control.get_published_bytes(),
             is_paused: control.is_paused(),
             wait_reason: control.get_wait_reason(),

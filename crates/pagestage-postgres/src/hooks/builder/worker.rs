@@ -69,12 +69,12 @@ unsafe extern "C-unwind" fn pagestage_run_job(_argument: pg_sys::Datum) {
                     Reply::Advanced(snapshot)
                 }),
                 Command::Insert(rows) => insert_rows(&link.job, &rows),
-                Command::Upload => run_guarded(|| {
+                Command::Upload { max_bytes } => run_guarded(|| {
                     let transaction = Transaction::begin(&link.job);
                     pg_sys::FlushRelationBuffers(transaction.index);
                     transaction.commit();
                     pagestage_fault::hit("postgres.job.upload_started");
-                    link.upload_index()
+                    link.upload_index(max_bytes)
                 }),
             };
         }

@@ -343,3 +343,32 @@ fn kill_run_with_builders_finds_no_violation() -> Result<()> {
         builders: true,
     })
 }
+
+#[test]
+fn index_that_exceeds_the_quota_is_not_uploaded() -> Result<()> {
+    let (testbed, mut session, builder) = start_with_builder("")?;
+    let upload = builder.arm_point("upload.extent.granted", Action::Trigger)?;
+    let (build, pause) =
+        start_paused_job(&testbed, &builder, CREATION, "postgres.job.pages_written")?;
+    let mut client = testbed.cluster.create_client()?;
+    client.set_quota(DATABASE, Some(0))?;
+    full_store::wait_for_refusal(&mut session)?;
+    drop(pause);
+    assert_eq!(build.join_error()?, SqlState::DISK_FULL);
+    assert_eq!(upload.count_hits(), 0, "the builder has uploaded extents");
+    builder.wait_for_cleanup()?;
+
+    // An index that fits is uploaded.
+    session.run_statement("DROP INDEX items_name")?;
+    client.set_quota(DATABASE, Some(1 << 30))?;
+    retry_until_ok(|| session.run_statement(full_store::EMPTY_INSERTION))?;
+    session.run_statement(CREATION)?;
+    assert_eq!(
+        (
+            upload.count_hits(),
+            builder.count_builds(&testbed.server.read_log())
+        ),
+        (1, 1)
+    );
+    check_index(&mut session)
+}
