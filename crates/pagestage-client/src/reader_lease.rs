@@ -37,6 +37,16 @@ impl StoreClient {
         call_expecting!(self, Route::Leader(database), request, Response::History { history, .. } => history)
     }
 
+    /// Returns the incarnation of each voter of `database` that its leader knows. The log can lose
+    /// acknowledged records only if half of them change. Linearizable.
+    pub fn list_incarnations(
+        &mut self,
+        database: DatabaseId,
+    ) -> Result<Vec<Option<u64>>, ClientError> {
+        let request = Request::ListIncarnations { database };
+        call_expecting!(self, Route::Leader(database), request, Response::Incarnations(incarnations) => incarnations)
+    }
+
     /// Like [`Self::get_history`], and fails unless the log has the record that was reported at `lsn`:
     /// with [`StoreError::LsnInFuture`] or [`StoreError::HistoryChanged`].
     pub fn confirm_lsn(

@@ -26,7 +26,7 @@ use raft::{GetEntriesContext, INVALID_ID, Progress};
 use serde::{Deserialize, Serialize};
 
 use crate::configuration::{Configuration, is_majority, subtract_nodes};
-use crate::message::{Body, GroupMessage, LogSummary, ReplicaSummary};
+use crate::message::{Body, GroupMessage, LogSummary, NO_INCARNATION, ReplicaSummary};
 use crate::ready::ReadPurpose;
 use crate::recovery::INITIAL_POSITION;
 use crate::replica::{MAX_INFLIGHT_MESSAGES, Replica};
@@ -177,6 +177,17 @@ impl<E: Environment> Replica<E> {
             .filter(|voter| to_raft_id(**voter) != own_id)
             .filter_map(|voter| self.peers.get(voter))
             .fold(self.incarnation, |digest, peer| digest ^ peer.incarnation)
+    }
+
+    /// Returns the incarnation of each voter, or `None` if this replica knows none.
+    pub fn list_incarnations(&self) -> Vec<Option<u64>> {
+        let find_incarnation = |voter| match to_raft_id(voter) == self.node.raft.id {
+            true => Some(self.incarnation),
+            false => self.peers.get(&voter).map(|peer| peer.incarnation),
+        };
+        (self.get_configuration().voters.iter())
+            .map(|&voter| find_incarnation(voter).filter(|&number| number != NO_INCARNATION))
+            .collect()
     }
 
     /// Records the incarnation of the sender of `message`.

@@ -50,7 +50,7 @@ pub use snapshot::{Attachment, Snapshot, hold_writer_lease};
 pub use tablespace_mapping::{
     TablespaceMapping, create_private_directory, is_incomplete, mark_complete, mark_incomplete,
 };
-pub use timeline_owner::{CONTINUE_TIMELINE_PATH, TimelineOwner};
+pub use timeline_owner::{CONTINUE_TIMELINE_PATH, ForkCause, TimelineOwner};
 pub use unarchived_wal::UnarchivedWal;
 pub use wal_reader::{read_control, read_timeline_owner, receive_wal};
 pub use wal_stream_state::WalStreamState;

@@ -179,6 +179,16 @@ pub enum Error {
     )]
     TimelineForked(u32),
     #[error(
+        "timeline {0} is neither archived nor streamed, because the store has restarted since the \
+         previous primary last reached it; unless the store's disks were restored from backups, create \
+         the file {path:?}; otherwise an archive may have other WAL at the same positions, so stop the \
+         server cleanly, run `pg_resetwal -l {next:08X}0000000000000000`, start it, and take a new base \
+         backup",
+        next = .0 + 1,
+        path = pagestage_pgdata::CONTINUE_TIMELINE_PATH
+    )]
+    TimelineAfterStoreRestart(u32),
+    #[error(
         "timeline {0} is neither archived nor streamed until the standby has seen that its primary \
          may do so; see the primary's log"
     )]
@@ -313,6 +323,7 @@ impl Error {
             | Self::RequiredWalMissing { .. }
             | Self::TimelineSwitch(_)
             | Self::TimelineForked(_)
+            | Self::TimelineAfterStoreRestart(_)
             | Self::TimelineUnconfirmed(_)
             | Self::ConfigurationMissing(_)
             | Self::RecoverySkipped

@@ -322,6 +322,8 @@ pub enum Request {
     RenewWithReport { lease: ReaderLease, payload: Bytes },
     /// Linearizable; answers [`Response::ReaderReports`] for the leases that have a report.
     ListReaderReports { database: DatabaseId },
+    /// Linearizable; answers [`Response::Incarnations`].
+    ListIncarnations { database: DatabaseId },
 }
 
 /// A successful response on the foreground channel. `lsn` is the LSN that the read observed.
@@ -377,6 +379,9 @@ pub enum Response {
     /// Answers no request: the node is alive, and a background read waits for its turn (R6).
     InProgress,
     ReaderReports(Vec<ReaderReport>),
+    /// The random number that each voter has drawn at its last start, or `None` if the leader has not
+    /// heard from its replica.
+    Incarnations(Vec<Option<u64>>),
 }
 
 /// What a server sends for each [`Request`].

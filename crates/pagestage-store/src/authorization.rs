@@ -97,6 +97,7 @@ fn get_foreground_permission(request: &Request) -> Permission {
         | Request::ListBuilds { database }
         | Request::WaitForLsn { database, .. }
         | Request::GetHistory { database }
+        | Request::ListIncarnations { database }
         | Request::GetDatabaseStatus { database }
         | Request::AcquireReaderLease { database, .. }
         | Request::TakeOverLeadership { database, .. } => ReadPublic(*database),

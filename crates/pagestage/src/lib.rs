@@ -91,4 +91,4 @@ pub use types::{
     BuildOptions, BuildReport, Persistence, RelationDescriptor, RelationKind, RemoteControls,
     RemoteProgress, StagingReport,
 };
-pub use writer_id::{generate_writer_id, load_writer_id, save_writer_id};
+pub use writer_id::{generate_writer_id, have_same_origin, load_writer_id, save_writer_id};

@@ -32,7 +32,7 @@ fn hash_location(data_directory: &Path) -> Result<u64> {
 
 /// Returns whether both identities are from one file, of which one may be a copy, or have been
 /// read before a reboot.
-pub(crate) fn have_same_origin(first: WriterId, second: WriterId) -> bool {
+pub fn have_same_origin(first: WriterId, second: WriterId) -> bool {
     first.0 >> u32::BITS == second.0 >> u32::BITS
 }
 

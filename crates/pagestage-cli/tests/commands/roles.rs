@@ -172,6 +172,7 @@ fn each_request_is_allowed_for_exactly_its_roles() {
         (Request::SetReadPacing(true), CLIENTS),
         (Request::WaitForLsn { database, history: None, after: lsn, timeout_ms: 0 }, READERS),
         (Request::GetHistory { database }, READERS),
+        (Request::ListIncarnations { database }, READERS),
         (Request::GetDatabaseStatus { database }, READERS),
         (Request::DropDatabase { database: DatabaseId(9), expected_epoch: epoch }, OPERATORS),
         (Request::IdentifyLog { database }, PRIVATE_READERS),

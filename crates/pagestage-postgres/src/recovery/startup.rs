@@ -166,9 +166,11 @@ impl PrimaryStart<'_> {
 
     fn attach_writer(&mut self, client: &mut StoreClient, is_new_writer: bool) -> Result<()> {
         let config = node::get_node().config;
+        let previous_id = pagestage::load_writer_id(&config.data_directory)?;
+        wal::fork::record_previous_writer(previous_id);
         let writer_id = match is_new_writer {
             true => pagestage::generate_writer_id(),
-            false => pagestage::load_writer_id(&config.data_directory)?,
+            false => previous_id,
         };
         let (writer, last_lsn) = retry_on_timeout(|| {
             let check = |client: &mut StoreClient| self.check_latest_state(client).map(drop);

@@ -219,6 +219,8 @@ shared_struct! {
     pub struct ExportState {
         /// 1 if no archive can have other WAL at the positions of this server's, and otherwise 0.
         pub is_permitted: AtomicU32,
+        /// 1 if the cause of a primary's refusal is a restart of the store, and otherwise 0.
+        pub has_store_restarted: AtomicU32,
         /// When a primary's last check of the store's history began, in milliseconds since 1970.
         pub check_time_ms: AtomicU64,
         /// The end of the store's WAL at that time.

@@ -217,8 +217,15 @@ struct RunTracker {
 }
 
 impl RunTracker {
-    /// Fails unless `control`, which is from `lsn`, continues the received WAL.
-    fn follow_run(&mut self, node: &Node, control: &Control, lsn: Lsn) -> Result<()> {
+    /// Fails unless `control`, which is from `lsn`, continues the received WAL. `prepare_run` precedes
+    /// the first WAL of another run.
+    fn follow_run(
+        &mut self,
+        node: &Node,
+        control: &Control,
+        lsn: Lsn,
+        prepare_run: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
         if self.run.is_none() {
             self.run = FollowedRun::read(Path::new(""))?;
         }
@@ -227,6 +234,7 @@ impl RunTracker {
             if !previous.is_continued_by(control, u64::MAX, received_end) {
                 return Err(Error::HistoryDiverged(node.config.database));
             }
+            prepare_run()?;
             let run = FollowedRun {
                 run_id: control.run_id,
                 ..previous
@@ -255,7 +263,9 @@ fn receive_round(
     }
     let control = pagestage_pgdata::read_control(client, database, lsn)?;
     if let Some(control) = &control {
-        tracker.follow_run(node, control, lsn)?;
+        // The new primary may write other WAL at positions that an archive has (W11).
+        let follow_owner = || wal::fork::follow_owner(node, client, history.followed.id, lsn);
+        tracker.follow_run(node, control, lsn, follow_owner)?;
     }
     let files = WalFiles::new(node.header.timeline.load(SeqCst), segment_bytes);
     let mut has_more = true;

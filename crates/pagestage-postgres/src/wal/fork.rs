@@ -1,9 +1,11 @@
 //! Keeps the WAL of two histories out of one archive (W11).
 //!
-//! An override of the store's quarantine can lose WAL that has been archived or streamed. A server
-//! may then write other WAL at the same positions, so it and its standbys pass on none of that timeline.
+//! An override of the store's quarantine, or a return of its disks to backups, can lose WAL that has been
+//! archived or streamed. A server may then write other WAL at the same positions, so it and its standbys
+//! pass on none of that timeline.
 
 use std::path::Path;
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -11,8 +13,8 @@ use std::time::{Duration, Instant};
 use pagestage::StorageManager;
 use pagestage_client::StoreClient;
 use pagestage_pgdata::layout::{CONTROL_RELATION, TIMELINE_OWNER_BLOCK};
-use pagestage_pgdata::{CONTINUE_TIMELINE_PATH, TimelineOwner, state_file};
-use pagestage_proto::{HistoryId, Lsn, PAGE_SIZE};
+use pagestage_pgdata::{CONTINUE_TIMELINE_PATH, ForkCause, TimelineOwner, state_file};
+use pagestage_proto::{HistoryId, Lsn, PAGE_SIZE, WriterId};
 use pgrx::pg_sys::BackendType;
 use pgrx::prelude::*;
 
@@ -31,12 +33,22 @@ const MAX_CHECK_AGE_MS: u64 = 3000;
 const CHECK_WAIT_INTERVAL_MS: i64 = 10;
 const SHUTDOWN_CHECK_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// Only the startup process has it.
+static PREVIOUS_WRITER_ID: OnceLock<WriterId> = OnceLock::new();
+
+/// Precedes the replacement of the data directory's identity by a start that fetches WAL. The owner of
+/// a timeline needs such a start after power loss.
+pub fn record_previous_writer(writer_id: WriterId) {
+    PREVIOUS_WRITER_ID.get_or_init(|| writer_id);
+}
+
 /// It does not call into the server.
 fn describe_server(node: &Node, client: &mut StoreClient) -> Result<TimelineOwner> {
     Ok(TimelineOwner {
         timeline: node.header.timeline.load(SeqCst),
         history: client.get_history(node.config.database)?.get_id(),
         writer_id: pagestage::load_writer_id(&node.config.data_directory)?,
+        incarnations: client.list_incarnations(node.config.database)?,
     })
 }
 
@@ -47,7 +59,7 @@ fn read_owner(manager: &StorageManager) -> Result<Option<TimelineOwner>> {
 }
 
 /// Compares this primary with the owner of its timeline, and makes it the owner unless it may fork
-/// that timeline. Returns whether it is the owner. It does not call into the server.
+/// that timeline. Returns why it is not the owner. It does not call into the server.
 ///
 /// `owner` has the store's page. `prepare_timeline` precedes the first owner of another timeline.
 fn update_owner(
@@ -56,30 +68,33 @@ fn update_owner(
     client: &mut StoreClient,
     owner: &mut Option<TimelineOwner>,
     prepare_timeline: impl FnOnce(u32),
-) -> Result<bool> {
+) -> Result<Option<ForkCause>> {
     let (start_time_ms, stored_end) = (node::get_time_ms(), node.header.wal.get_stored_end());
     let server = describe_server(node, client)?;
     let (state, path) = (&node.header.export, Path::new(CONTINUE_TIMELINE_PATH));
     let is_confirmed = path.exists();
-    let is_forked = owner.is_some_and(|owner| {
-        owner.is_forked_by(&server) && !(is_confirmed && owner.can_be_continued_by(&server))
-    });
-    if !is_forked && *owner != Some(server) {
-        if owner.is_some_and(|owner| owner.timeline != server.timeline) {
+    let previous_id = PREVIOUS_WRITER_ID.get().map_or(server.writer_id, |id| *id);
+    let cause = (owner.as_ref())
+        .and_then(|owner| owner.find_fork_cause(&server, previous_id, is_confirmed));
+    if cause.is_none() && owner.as_ref() != Some(&server) {
+        if (owner.as_ref()).is_some_and(|owner| owner.timeline != server.timeline) {
             prepare_timeline(server.timeline);
         }
         wal::archive::write_page(manager, TIMELINE_OWNER_BLOCK, &server.encode())?;
         *owner = Some(server);
     }
     // An exporter reads these in the opposite order.
-    state.is_permitted.store((!is_forked).into(), SeqCst);
+    if let Some(cause) = cause {
+        (state.has_store_restarted).store((cause == ForkCause::StoreRestart).into(), SeqCst);
+    }
+    state.is_permitted.store(cause.is_none().into(), SeqCst);
     state.checked_end.store(stored_end, SeqCst);
     state.check_time_ms.store(start_time_ms, SeqCst);
-    // The operator's statement does not apply to a later override.
+    // The operator's statement does not apply to a later override or restart.
     if is_confirmed {
         state_file::remove_file(path)?;
     }
-    Ok(!is_forked)
+    Ok(cause)
 }
 
 /// Precedes the first WAL that this run can pass on.
@@ -87,7 +102,10 @@ pub fn begin_run() -> Result<()> {
     let (node, manager, mut client) = (node::get_node(), node::get_manager()?, create_client()?);
     let mut owner = read_owner(&manager)?;
     let update = || update_owner(node, &manager, &mut client, &mut owner, create_history_file);
-    if !retry_on_timeout(update)? {
+    // A restart of the store is common, so only a server that archives warns of it.
+    if retry_on_timeout(update)?
+        .is_some_and(|cause| cause == ForkCause::Override || wal::archive::is_enabled())
+    {
         warning!("pagestage: {}", create_error(node));
     }
     Ok(())
@@ -103,8 +121,8 @@ fn create_history_file(timeline: u32) {
     }
 }
 
-/// Notices each override that this primary outlasts, and an operator's confirmation. Runs in the
-/// service until the node stops, and does not call into the server.
+/// Notices each override and each restart of a voter that this primary outlasts, and an operator's
+/// confirmation. Runs in the service until the node stops, and does not call into the server.
 pub fn follow_history(node: &Node) -> Result<()> {
     let manager = StorageManager::attach(&node.region, node.config)?;
     let mut client = node.config.create_store_client()?;
@@ -114,7 +132,7 @@ pub fn follow_history(node: &Node) -> Result<()> {
             owner = read_owner(&manager)?;
         }
         let was_permitted = is_export_permitted(node);
-        if !update_owner(node, &manager, &mut client, &mut owner, drop)? && was_permitted {
+        if update_owner(node, &manager, &mut client, &mut owner, drop)?.is_some() && was_permitted {
             tracing::warn!("{}", create_error(node));
         }
         Ok(())
@@ -141,7 +159,9 @@ pub fn follow_owner(
 ) -> Result<()> {
     let owner = pagestage_pgdata::read_timeline_owner(client, node.config.database, lsn)?;
     let timeline = node.header.timeline.load(SeqCst);
-    let is_permitted = owner.is_none_or(|owner| owner.permits_standby(timeline, history));
+    let incarnations = client.list_incarnations(node.config.database)?;
+    let is_permitted =
+        owner.is_none_or(|owner| owner.permits_standby(timeline, history, &incarnations));
     (node.header.export.is_permitted).store(is_permitted.into(), SeqCst);
     Ok(())
 }
@@ -169,7 +189,11 @@ pub fn prepare_shutdown(node: &Node) {
 }
 
 fn create_error(node: &Node) -> Error {
-    Error::TimelineForked(node.header.timeline.load(SeqCst))
+    let timeline = node.header.timeline.load(SeqCst);
+    match node.header.export.has_store_restarted.load(SeqCst) {
+        0 => Error::TimelineForked(timeline),
+        _ => Error::TimelineAfterStoreRestart(timeline),
+    }
 }
 
 /// Returns whether this process adds WAL to an archive or a physical standby. A base backup starts

@@ -477,6 +477,10 @@ impl Group {
         self.replica.lock().compute_incarnation_digest()
     }
 
+    pub(crate) fn list_incarnations(&self) -> Vec<Option<u64>> {
+        self.replica.lock().list_incarnations()
+    }
+
     pub(crate) fn build_leader_report(&self) -> Option<LeaderReport> {
         self.replica.lock().build_leader_report()
     }

@@ -203,6 +203,11 @@ impl Service {
                 let history = Arc::unwrap_or_clone(history);
                 Ok(Response::History { history, last_lsn })
             }
+            Request::ListIncarnations { database } => {
+                let replica = find_replica(database)?;
+                replica.group.wait_for_read_barrier(deadline)?;
+                Ok(Response::Incarnations(replica.group.list_incarnations()))
+            }
             Request::IdentifyLog { database } => {
                 let replica = find_replica(database)?;
                 replica.group.wait_for_read_barrier(deadline)?;

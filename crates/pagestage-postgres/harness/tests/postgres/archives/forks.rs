@@ -1,11 +1,14 @@
-//! An override of the quarantine never leads to two histories on one timeline of an archive (W11).
+//! A store that has lost WAL does not lead to two histories on one timeline of an archive (W11).
 
 use pagestage_postgres_harness::create_command;
 
 use super::*;
 use crate::backups::prepare_backup;
 use crate::restores::base_copies::wait_for_log_text;
-use crate::restores::lost_writes::{lose_recent_writes, override_without_loss, stop_third_node};
+use crate::restores::lost_writes::{
+    back_up_store_disks, lose_recent_writes, override_without_loss, restore_store_disks,
+    stop_third_node,
+};
 
 const REFUSAL: &str = "timeline 1 is neither archived nor streamed";
 
@@ -203,4 +206,127 @@ fn standby_passes_on_wal_only_while_its_primary_may() -> Result<()> {
     confirm_timeline(&testbed.server)?;
     retry_until_ok(|| Ok(fs::metadata(offer_segment(&standby).map(|_| &path)?)?))?;
     Ok(())
+}
+
+/// Archives a commit, kills the server, and returns the store to its disks from before that commit.
+/// Each later server archives with the lenient command.
+fn lose_archived_commit_with_disks(testbed: &mut Testbed, archive: &Archive) -> Result<()> {
+    testbed.server.stop()?;
+    back_up_store_disks(testbed)?;
+    testbed.server.start()?;
+    let mut session = testbed.connect()?;
+    session.run_statement("DELETE FROM items WHERE id > 10")?;
+    wait_for_archiver(&mut session)?;
+    testbed.server.kill()?;
+    restore_store_disks(testbed)?;
+    testbed.replace_files()?;
+    (testbed.server).append_settings(&format_lenient_command(&archive.directory))
+}
+
+/// Completes a segment, and checks that a shutdown, which waits for the archiver, changes no segment.
+fn check_archive_is_unchanged(server: &mut Server, archive: &Archive) -> Result<()> {
+    let hash_timeline = || hash_segments(&archive.directory, "00000001", "00000002");
+    let expected = hash_timeline()?;
+    switch_segment(&mut server.connect()?)?;
+    server.stop()?;
+    ensure!(
+        hash_timeline()? == expected,
+        "the archive has two histories"
+    );
+    Ok(())
+}
+
+#[test]
+fn restore_from_older_store_disks_passes_on_no_wal() -> Result<()> {
+    let (mut testbed, archive) = start_with_archive("checkpoint_timeout = 1d")?;
+    lose_archived_commit_with_disks(&mut testbed, &archive)?;
+    // The refusal outlasts a restart, and applies to a standby and after its promotion.
+    for _ in 0..2 {
+        testbed.server.start()?;
+        assert_eq!(testbed.connect()?.count_rows("items")?, ITEM_COUNT);
+        check_archive_is_unchanged(&mut testbed.server, &archive)?;
+    }
+    wait_for_log_text(&testbed.server, "because the store has restarted")?;
+    testbed.server.start()?;
+    check_stream_refusal(&testbed.server)?;
+    let mut standby = testbed.start_standby("standby", "")?;
+    check_stream_refusal(&standby)?;
+    standby.promote()?;
+    check_archive_is_unchanged(&mut standby, &archive)
+}
+
+#[test]
+fn failover_after_a_restart_of_the_store_continues_the_archive_once_that_is_confirmed() -> Result<()>
+{
+    let (mut testbed, _archive) = start_with_archive("")?;
+    let standby = testbed.start_standby("standby", "")?;
+    testbed.server.kill()?;
+    back_up_store_disks(&testbed)?;
+    testbed.replace_files()?;
+    testbed.server.start()?;
+    check_stream_refusal(&testbed.server)?;
+    // The standby has run throughout.
+    standby.wait_for_replay(&mut testbed.connect()?)?;
+    check_stream_refusal(&standby)?;
+    confirm_timeline(&testbed.server)?;
+    wait_for_archiver(&mut testbed.connect()?)
+}
+
+#[test]
+fn restart_of_the_store_stops_no_archive_if_the_primary_reaches_it_again() -> Result<()> {
+    let (mut testbed, _archive) = start_with_archive("checkpoint_timeout = 1d")?;
+    let mut session = testbed.connect()?;
+    wait_for_archiver(&mut session)?;
+    let mut older_copy = copy_server(&testbed, "copy")?;
+    session.run_statement("DELETE FROM items WHERE id = 1")?;
+    testbed.server.kill()?;
+    back_up_store_disks(&testbed)?;
+    // As after power loss and a reboot, the directory has another location and lacks the last WAL.
+    older_copy.start()?;
+    testbed.server = older_copy;
+    wait_for_archiver(&mut testbed.connect()?)?;
+
+    // A running primary records the new voters, and a failover then outlasts the restart of one.
+    let read_incarnations = |testbed: &Testbed| -> Result<_> {
+        let mut client = testbed.cluster.create_client()?;
+        let lsn = client.get_latest_lsn(DATABASE)?;
+        let owner = pagestage_pgdata::read_timeline_owner(&mut client, DATABASE, lsn)?;
+        let recorded = owner.context("the timeline has no owner")?.incarnations;
+        Ok((recorded, client.list_incarnations(DATABASE)?))
+    };
+    let nodes = testbed.cluster.list_store_nodes();
+    testbed.cluster.kill_all_nodes()?;
+    testbed.cluster.start_nodes(&nodes)?;
+    retry_until_ok(|| {
+        let (recorded, current) = read_incarnations(&testbed)?;
+        ensure!(recorded == current && !current.contains(&None));
+        Ok(())
+    })?;
+    testbed.server.kill()?;
+    testbed.cluster.kill_node(nodes[0])?;
+    testbed.cluster.start_node(nodes[0])?;
+    testbed.replace_files()?;
+    testbed.server.start()?;
+    wait_for_archiver(&mut testbed.connect()?)
+}
+
+/// A known issue: see `journal/bugs/restored-store-forked-wal-archive.md`.
+#[test]
+#[should_panic(expected = "the archive has two histories")]
+fn known_issue_former_primary_forks_the_archive_after_a_restore_of_all_disks() {
+    let fork_archive = || -> Result<()> {
+        let (mut testbed, archive) = start_with_archive("checkpoint_timeout = 1d")?;
+        let mut standby = testbed.start_standby("standby", "")?;
+        testbed.server.kill()?;
+        back_up_store_disks(&testbed)?;
+        standby.promote()?;
+        confirm_timeline(&standby)?;
+        wait_for_archiver(&mut standby.connect()?)?;
+        standby.kill()?;
+        restore_store_disks(&testbed)?;
+        (testbed.server).append_settings(&format_lenient_command(&archive.directory))?;
+        testbed.server.start()?;
+        check_archive_is_unchanged(&mut testbed.server, &archive)
+    };
+    fork_archive().unwrap();
 }

@@ -47,6 +47,27 @@ pub fn lose_recent_writes(testbed: &Testbed) -> Result<()> {
     override_quarantines(testbed, &[0, 1, 2])
 }
 
+/// Copies the disks of all store nodes, which restarts them.
+pub fn back_up_store_disks(testbed: &Testbed) -> Result<()> {
+    run_on_store_disks(testbed, "cp -a data backup")
+}
+
+/// Returns all store nodes to those copies, which needs no override.
+pub fn restore_store_disks(testbed: &Testbed) -> Result<()> {
+    run_on_store_disks(testbed, "rm -r data && mv backup data")
+}
+
+fn run_on_store_disks(testbed: &Testbed, script: &str) -> Result<()> {
+    let (cluster, nodes) = (&testbed.cluster, testbed.cluster.list_store_nodes());
+    cluster.kill_all_nodes()?;
+    for &node in &nodes {
+        let mut command = std::process::Command::new("sh");
+        command.current_dir(cluster.get_node_directory(node));
+        run_command(command.args(["-c", script]))?;
+    }
+    Ok(cluster.start_nodes(&nodes)?)
+}
+
 /// Crashes a store node beside a dead one, which returns after the override.
 pub fn override_without_loss(testbed: &Testbed) -> Result<()> {
     let (cluster, nodes) = (&testbed.cluster, testbed.cluster.list_store_nodes());
