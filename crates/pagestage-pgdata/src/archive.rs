@@ -13,7 +13,7 @@ use tar::{Builder, EntryType, Header};
 
 use crate::key_files::is_key_file;
 use crate::renewal::Renewal;
-use crate::{Error, PathContext, Result, page_lsns, stamps, state_file};
+use crate::{Error, PathContext, Result, file_versions, page_lsns, stamps, state_file};
 
 pub const CONTROL_FILE: &str = "global/pg_control";
 pub const TABLESPACE_DIRECTORY: &str = "pg_tblspc";
@@ -59,9 +59,10 @@ const PERMANENT_PATHS: [&str; 5] = [
     "pagestage/writer-id",
 ];
 
-/// They describe this process, machine or run.
-const OMITTED_PATHS: [&str; 22] = [
+/// The first two are added after the walk. The others describe this process, machine or run.
+const OMITTED_PATHS: [&str; 23] = [
     CONTROL_FILE,
+    file_versions::ORIGIN_PATH,
     "current_logfiles",
     crate::CONTINUE_TIMELINE_PATH,
     "pagestage/delay-lease",
@@ -192,6 +193,9 @@ pub fn pack_base_copy(
     let mut packer = walk.packer;
     if let Some(renewal) = walk.renewal {
         renewal.add_missing_segments(&mut packer, None)?;
+    }
+    if let Some(contents) = file_versions::read_origins()? {
+        packer.add_bytes(Path::new(file_versions::ORIGIN_PATH), &contents)?;
     }
     packer.add_bytes(Path::new(CONTROL_FILE), control_file)?;
     packer.finish()

@@ -29,6 +29,11 @@ pub enum Error {
     )]
     FileOutdated { path: PathBuf, record_path: PathBuf },
     #[error(
+        "directory {path:?} is of a replication slot that the server has dropped, and could skip \
+         changes; remove that directory; to keep the slot instead, remove the file {record_path:?}"
+    )]
+    SlotDropped { path: PathBuf, record_path: PathBuf },
+    #[error(
         "store database {0} has no base copy of a PostgreSQL data directory; a server stores one \
          when it starts"
     )]

@@ -20,14 +20,16 @@ const PENDING_PATH: &str = "pagestage/page-lsns/saved-counts.pending";
 const VERSION_LINE: &str = "v1";
 
 const COMMIT_DIRECTORY: &str = "pg_xact";
-/// No start reads its files.
+/// No start reads the files of these two.
 const SUBTRANSACTION_DIRECTORY: &str = "pg_subtrans";
-const LOG_DIRECTORIES: [&str; 5] = [
+const SERIALIZATION_DIRECTORY: &str = "pg_serial";
+const LOG_DIRECTORIES: [&str; 6] = [
     COMMIT_DIRECTORY,
     "pg_multixact/offsets",
     "pg_multixact/members",
     "pg_commit_ts",
     SUBTRANSACTION_DIRECTORY,
+    SERIALIZATION_DIRECTORY,
 ];
 
 pub const SEGMENT_PAGE_COUNT: usize = LOG_SEGMENT_PAGE_COUNT as usize;
@@ -46,7 +48,7 @@ impl CountedLog {
     }
 
     pub fn is_durable(self) -> bool {
-        self.0 != SUBTRANSACTION_DIRECTORY
+        ![SUBTRANSACTION_DIRECTORY, SERIALIZATION_DIRECTORY].contains(&self.0)
     }
 
     /// Returns the file with the counts of the current run, which has the layout of an [`LsnFile`].

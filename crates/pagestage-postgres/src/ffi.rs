@@ -128,5 +128,8 @@ pub const USER_TIMEOUT: c_int = 13;
 /// From `storage/pmsignal.h`.
 pub const PMSIGNAL_RECOVERY_STARTED: c_int = 0;
 
+/// Index of `ReplicationSlotAllocationLock` in `MainLWLockArray`, from `storage/lwlocklist.h`.
+pub const SLOT_ALLOCATION_LOCK_INDEX: usize = 36;
+
 /// Index of `XactTruncationLock` in `MainLWLockArray`, from `storage/lwlocklist.h`.
 pub const XACT_TRUNCATION_LOCK_INDEX: usize = 44;

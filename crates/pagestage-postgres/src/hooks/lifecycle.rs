@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use pagestage_pgdata::state_file::RunState;
-use pagestage_pgdata::{file_versions, page_lsns, state_file};
+use pagestage_pgdata::{page_lsns, state_file};
 use pgrx::pg_sys::{ControlFileData, DBState};
 use pgrx::prelude::*;
 
@@ -125,7 +125,7 @@ fn sync_store(flags: u32) -> Result<()> {
         tablespace::sync_directories(true)?;
         tablespace::sync_directory(intent::DIRECTORY.as_ref())?;
     }
-    file_versions::remove_records_of_dropped_slots()?;
+    replaced_files::record_dropped_slots()?;
     local_pages::sync_directory()?;
     status_pages::save_counts(disks::advance_stamps)?;
     // It follows the stamps, after which no start accepts an earlier copy of `pg_twophase`.

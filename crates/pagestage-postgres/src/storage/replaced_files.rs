@@ -1,7 +1,8 @@
-//! Keeps an outdated relation map or slot file from being used (W17).
+//! Keeps an outdated relation map, slot file or progress of the replication origins from being used (W17).
 
 use std::ffi::{CStr, c_char};
 use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
 
 use pagestage_pgdata::file_versions::{self, VersionedFile};
 use pagestage_pgdata::page_lsns;
@@ -9,14 +10,37 @@ use pgrx::pg_sys::AsPgCStr;
 use pgrx::prelude::*;
 
 use crate::error::Result;
+use crate::ffi;
+use crate::shared::{node, read_only};
 use crate::storage::tablespace::get_version_name;
 
-/// Precedes the server's read of the slots. Redo can repair a relation map, but not a slot.
+/// Precedes the server's read of the slots and the origins. Redo can repair only a relation map.
 pub fn check_before_redo(is_shut_down: bool) -> Result<()> {
+    // Patroni copies the files of logical slots from the primary to a standby.
+    if read_only::is_standby() {
+        file_versions::forget_dropped_slots()?;
+    }
     file_versions::check_slots()?;
+    file_versions::check_origins()?;
     match is_shut_down {
         true => check_relation_maps(),
         false => Ok(()),
+    }
+}
+
+/// Runs in a checkpoint, before it syncs the directory of the records.
+pub fn record_dropped_slots() -> Result<()> {
+    // SAFETY: the lock is valid, and a checkpoint does not hold it here. An error releases it too.
+    unsafe {
+        let lock = &raw mut (*pg_sys::MainLWLockArray.add(ffi::SLOT_ALLOCATION_LOCK_INDEX)).lock;
+        pg_sys::LWLockAcquire(lock, pg_sys::LWLockMode::LW_SHARED);
+        let header = &node::get_node().header;
+        let position =
+            (header.wal.get_written_end()).max(header.receiver.received_end.load(SeqCst));
+        let removed_end = pg_sys::XLogGetLastRemovedSegno() * pg_sys::wal_segment_size as u64;
+        let result = file_versions::record_dropped_slots(position, removed_end);
+        pg_sys::LWLockRelease(lock);
+        Ok(result?)
     }
 }
 

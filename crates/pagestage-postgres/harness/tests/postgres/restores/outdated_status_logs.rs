@@ -92,6 +92,54 @@ fn running_server_refuses_an_older_page() -> Result<()> {
 }
 
 #[test]
+fn older_page_of_pg_serial_hides_no_serialization_failure() -> Result<()> {
+    const BEGIN: &str = "BEGIN ISOLATION LEVEL SERIALIZABLE";
+    let (testbed, mut session) = start_with_items(
+        "serializable_buffers = 16\nmax_connections = 10\nmax_prepared_transactions = 0
+         synchronous_commit = off",
+    )?;
+    session.run_script(
+        "CREATE TABLE read (id int); CREATE TABLE written (id int); CREATE TABLE other (id int);
+         INSERT INTO read VALUES (1); INSERT INTO written VALUES (1)",
+    )?;
+    // With the reader open, the server moves the oldest of these transactions to `pg_serial`.
+    let commit_transactions = |session: &mut Session, count: usize| {
+        let transaction = format!("{BEGIN}; INSERT INTO other VALUES (1); COMMIT");
+        session.run_script(&vec![transaction; count].join(";"))
+    };
+    let (mut reader, mut pivot) = (testbed.connect()?, testbed.connect()?);
+    reader.run_script(&format!("{BEGIN}; SELECT pg_current_xact_id()"))?;
+    commit_transactions(&mut session, 120)?;
+    session.run_statement("CHECKPOINT")?;
+    let name = "pg_serial/0000";
+    let path = testbed.server.get_data_directory().join(name);
+    let older_contents = fs::read(&path)?;
+    pivot.run_script(&format!(
+        "{BEGIN}; SELECT FROM read; UPDATE written SET id = 2"
+    ))?;
+    session.run_script(&format!("{BEGIN}; UPDATE read SET id = 2; COMMIT"))?;
+    pivot.run_statement("COMMIT")?;
+    commit_transactions(&mut session, 120)?;
+    // A page has 1,024 transactions, so these evict the pivot's.
+    session.run_statement(
+        "DO $$ BEGIN FOR i IN 1..20000 LOOP PERFORM pg_current_xact_id(); ROLLBACK; END LOOP; END $$",
+    )?;
+    commit_transactions(&mut session, 120)?;
+    session.run_statement("CHECKPOINT")?;
+    let contents = fs::read(&path)?;
+    fs::write(
+        &path,
+        [&older_contents[..], &contents[older_contents.len()..]].concat(),
+    )?;
+    // With the current page, this is a serialization failure.
+    assert_fails_with(
+        reader.run_statement("SELECT FROM written"),
+        "could not access status",
+    );
+    wait_for_log_text(&testbed.server, &format_message(name))
+}
+
+#[test]
 fn interrupted_redo_that_has_zeroed_a_counted_page_is_repeated() -> Result<()> {
     let (mut testbed, mut session) = start_with_items("")?;
     let pause = testbed.arm_point("postgres.checkpoint.store_synced", Action::Pause)?;

@@ -1,4 +1,4 @@
-//! No server uses an older version of a relation map or of a slot's state file (W17).
+//! No server uses an older version of a relation map, of a slot's state file or of the origins' progress (W17).
 
 use std::fs;
 use std::path::PathBuf;
@@ -132,6 +132,83 @@ fn start_refuses_an_older_slot_file() -> Result<()> {
     let record_path = directory.join("pagestage/page-lsns/slot-changes");
     assert!(record_path.exists());
     (testbed.connect()?).run_script(&format!("{drop_slot}; CHECKPOINT"))?;
+    // The record lasts while `pg_wal` has WAL from before the drop.
+    assert!(record_path.exists());
+    for _ in 0..2 {
+        make_base_copy_due(&mut testbed.connect()?)?;
+    }
     assert!(!record_path.exists());
     Ok(())
+}
+
+#[test]
+fn start_refuses_a_dropped_slot_that_has_returned() -> Result<()> {
+    const CREATION: &str = "SELECT pg_create_logical_replication_slot('changes', 'pgoutput')";
+    const DROP: &str = "SELECT pg_drop_replication_slot('changes'); CHECKPOINT";
+    let (mut testbed, mut session) = start_with_items("wal_level = logical\nwal_keep_size = 1GB")?;
+    let directory = (testbed.server.get_data_directory()).join("pg_replslot/changes");
+    // A new slot may have the name of a dropped one.
+    session.run_script(&format!("{CREATION}; {DROP}; {CREATION}"))?;
+    testbed.server.kill_and_restart()?;
+    let contents = fs::read(directory.join("state"))?;
+    testbed.connect()?.run_script(DROP)?;
+    testbed.server.stop()?;
+    fs::create_dir(&directory)?;
+    fs::write(directory.join("state"), contents)?;
+    assert_fails_with(testbed.server.start(), "slot that the server has dropped");
+    fs::remove_dir_all(directory)?;
+    testbed.server.start()
+}
+
+/// Advances an origin twice, with checkpoints. Returns its file, and the contents after the first step.
+fn advance_origin(testbed: &Testbed, session: &mut Session) -> Result<(PathBuf, Vec<u8>)> {
+    let path = (testbed.server.get_data_directory()).join("pg_logical/replorigin_checkpoint");
+    session.run_script(
+        "SELECT pg_replication_origin_create('source');
+         SELECT pg_replication_origin_advance('source', '0/10'); CHECKPOINT",
+    )?;
+    let older_contents = fs::read(&path)?;
+    session.run_script("SELECT pg_replication_origin_advance('source', '0/20'); CHECKPOINT")?;
+    Ok((path, older_contents))
+}
+
+fn check_origin_progress(testbed: &Testbed) -> Result<()> {
+    let query = "SELECT pg_replication_origin_progress('source', false)::text";
+    assert_eq!(testbed.connect()?.query_value::<String>(query)?, "0/20");
+    Ok(())
+}
+
+#[test]
+fn start_refuses_older_or_missing_progress_of_an_origin() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
+    let (path, older_contents) = advance_origin(&testbed, &mut session)?;
+    testbed.server.stop()?;
+    let contents = fs::read(&path)?;
+    fs::write(&path, older_contents)?;
+    assert_fails_with(testbed.server.start(), REFUSAL);
+    testbed.server.clear_log()?;
+    fs::remove_file(&path)?;
+    assert_fails_with(testbed.server.start(), REFUSAL);
+    fs::write(&path, contents)?;
+    testbed.server.start()?;
+    check_origin_progress(&testbed)
+}
+
+#[test]
+fn older_progress_of_an_origin_does_not_enter_the_base_copy() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("checkpoint_timeout = 1d")?;
+    renew_base_copy(&mut session)?;
+    let (path, older_contents) = advance_origin(&testbed, &mut session)?;
+    let pause = testbed.arm_point("postgres.base_copy.started", Action::Pause)?;
+    make_base_copy_due(&mut session)?;
+    pause.wait_for_hit(TIMEOUT)?;
+    fs::write(path, older_contents)?;
+    drop(pause);
+    retry_until_ok(|| {
+        let is_renewed = session.get_statistic("restore_wal_bytes")? < 16 << 20;
+        ensure!(is_renewed || testbed.server.read_log().contains(REFUSAL));
+        Ok(())
+    })?;
+    testbed.destroy_and_restore()?;
+    check_origin_progress(&testbed)
 }
