@@ -42,7 +42,7 @@ pub struct Findings {
     version_name: String,
     defective_blocks: Vec<(Relation, u32, Defect)>,
     short_files: Vec<PathBuf>,
-    /// The first block of each segment that the disk lacks, and that the previous copy has supplied.
+    /// The last block with data of each segment that the disk lacks, and that the previous copy has supplied.
     supplied_blocks: Vec<(Relation, u32)>,
     /// The files of the status logs that lack an entry on the disk, but not in the new copy.
     repaired_files: Vec<PathBuf>,
@@ -376,8 +376,11 @@ impl<'a, 'input> Renewal<'a, 'input> {
         let defects = reader.defects.into_iter();
         (self.findings.defective_blocks)
             .extend(defects.map(|(block, defect)| (relation, block, defect)));
-        if file_count < block_count {
-            (self.findings.supplied_blocks).push((relation, segment.first_block + file_count));
+        // No record adds blocks of zeros to a file, so a promoted standby lacks those of its primary.
+        if let Some(block) =
+            (reader.last_kept_block).filter(|&block| block >= segment.first_block + file_count)
+        {
+            self.findings.supplied_blocks.push((relation, block));
         }
         Ok(())
     }

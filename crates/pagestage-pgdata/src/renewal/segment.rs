@@ -19,6 +19,8 @@ pub struct SegmentReader<'a, P, F> {
     next_index: u32,
     /// By block number in the relation.
     pub defects: Vec<(u32, Defect)>,
+    /// The last block that comes from the previous copy, and is not zeros.
+    pub last_kept_block: Option<u32>,
 }
 
 impl<'a, P: Read, F: FnMut(u32, &mut Page) -> io::Result<bool>> SegmentReader<'a, P, F> {
@@ -37,6 +39,7 @@ impl<'a, P: Read, F: FnMut(u32, &mut Page) -> io::Result<bool>> SegmentReader<'a
             read_block,
             next_index: 0,
             defects: Vec::new(),
+            last_kept_block: None,
         }
     }
 
@@ -50,6 +53,9 @@ impl<'a, P: Read, F: FnMut(u32, &mut Page) -> io::Result<bool>> SegmentReader<'a
             input.read_exact(page)?;
         }
         if source == BlockSource::PreviousCopy {
+            if *page != [0; PAGE_SIZE] {
+                self.last_kept_block = Some(block);
+            }
             return Ok(());
         }
         let mut read_and_verify = || {

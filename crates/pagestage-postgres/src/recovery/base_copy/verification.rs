@@ -21,7 +21,8 @@ const _: () = assert!(renewal::SEGMENT_BLOCK_COUNT == pg_sys::RELSEG_SIZE);
 
 const READ_PAGE_COUNT: usize = 256;
 
-/// The server writes some records only after it has changed the files, as that of DROP DATABASE.
+/// The server writes some records only after it has changed the files, as those of a rollback and of
+/// DROP DATABASE.
 const LATE_RECORD_TIMEOUT: Duration = Duration::from_secs(5);
 const LATE_RECORD_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -126,7 +127,8 @@ impl<'a> Verification<'a> {
             let mut scan = WalScan::new(positions.clone(), self.store_tablespace);
             scan_wal(self.manager, &mut scan, positions)?;
             let result = self.findings.check_copy(&scan.changes);
-            if result.is_ok() || is_last_attempt {
+            pagestage_fault::hit("postgres.base_copy.compared");
+            if result.as_ref().is_ok_and(Vec::is_empty) || is_last_attempt {
                 return Ok(result);
             }
             std::thread::sleep(LATE_RECORD_CHECK_INTERVAL);

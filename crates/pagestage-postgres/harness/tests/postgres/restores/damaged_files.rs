@@ -157,6 +157,47 @@ fn deleted_file_of_a_crashed_transaction_stops_no_renewal() -> Result<()> {
     renew_base_copy(&mut testbed.connect()?)
 }
 
+#[test]
+fn rollback_whose_record_follows_the_removal_of_a_file_causes_no_warning() -> Result<()> {
+    let (testbed, mut session, _) = start_with_local_table("checkpoint_timeout = 1d")?;
+    let mut writer = testbed.connect()?;
+    writer.run_script(
+        "BEGIN; SAVEPOINT creation; CREATE TABLE aborted TABLESPACE pg_default AS TABLE local",
+    )?;
+    renew_base_copy(&mut session)?;
+    let start_pause = testbed.arm_point("postgres.base_copy.started", Action::Pause)?;
+    let comparison_pause = testbed.arm_point("postgres.base_copy.compared", Action::Pause)?;
+    make_base_copy_due(&mut session)?;
+    start_pause.wait_for_hit(TIMEOUT)?;
+    // The rollback of a subtransaction removes its files, and no process writes its record at once.
+    writer.run_statement("ROLLBACK TO creation")?;
+    drop(start_pause);
+    comparison_pause.wait_for_hit(TIMEOUT)?;
+    session.run_statement("SELECT pg_logical_emit_message(true, '', '')")?;
+    drop(comparison_pause);
+    wait_for_base_copy(&mut session)?;
+    let log = testbed.server.read_log();
+    assert!(!log.contains("keeps its blocks"), "{log}");
+    Ok(())
+}
+
+#[test]
+fn blocks_that_only_the_former_primary_has_allocated_cause_no_warning() -> Result<()> {
+    const SIZE_QUERY: &str = "SELECT pg_relation_size('local')";
+    let (testbed, mut session, _) = start_with_local_table("")?;
+    let standby = testbed.start_standby("standby", "")?;
+    // `COPY` extends the file by blocks of zeros that no record names.
+    session.run_statement("COPY local (id) FROM PROGRAM 'seq 30000'")?;
+    renew_base_copy(&mut session)?;
+    let standby_bytes: i64 = (standby.wait_for_replay(&mut session)?).query_value(SIZE_QUERY)?;
+    assert!(standby_bytes < session.query_value(SIZE_QUERY)?);
+    standby.promote()?;
+    renew_base_copy(&mut standby.connect()?)?;
+    let log = standby.read_log();
+    assert!(!log.contains("keeps its blocks"), "{log}");
+    Ok(())
+}
+
 /// Changes local relations with the records of each index type, and with each way to remove files.
 const WORKLOAD: &str = "
     INSERT INTO mixed SELECT id, md5(random()::text), point(random(), random()), ARRAY[id % 97, id % 89]

@@ -102,6 +102,10 @@ fn older_page_of_pg_serial_hides_no_serialization_failure() -> Result<()> {
         "CREATE TABLE read (id int); CREATE TABLE written (id int); CREATE TABLE other (id int);
          INSERT INTO read VALUES (1); INSERT INTO written VALUES (1)",
     )?;
+    // The next 1,024 transactions share a page.
+    session.run_statement(
+        "DO $$ BEGIN WHILE pg_current_xact_id()::text::int % 1024 > 0 LOOP ROLLBACK; END LOOP; END $$",
+    )?;
     // With the reader open, the server moves the oldest of these transactions to `pg_serial`.
     let commit_transactions = |session: &mut Session, count: usize| {
         let transaction = format!("{BEGIN}; INSERT INTO other VALUES (1); COMMIT");
@@ -109,7 +113,7 @@ fn older_page_of_pg_serial_hides_no_serialization_failure() -> Result<()> {
     };
     let (mut reader, mut pivot) = (testbed.connect()?, testbed.connect()?);
     reader.run_script(&format!("{BEGIN}; SELECT pg_current_xact_id()"))?;
-    commit_transactions(&mut session, 120)?;
+    commit_transactions(&mut session, 450)?;
     session.run_statement("CHECKPOINT")?;
     let name = "pg_serial/0000";
     let path = testbed.server.get_data_directory().join(name);
@@ -119,12 +123,12 @@ fn older_page_of_pg_serial_hides_no_serialization_failure() -> Result<()> {
     ))?;
     session.run_script(&format!("{BEGIN}; UPDATE read SET id = 2; COMMIT"))?;
     pivot.run_statement("COMMIT")?;
-    commit_transactions(&mut session, 120)?;
-    // A page has 1,024 transactions, so these evict the pivot's.
+    commit_transactions(&mut session, 450)?;
+    // These evict that page.
     session.run_statement(
         "DO $$ BEGIN FOR i IN 1..20000 LOOP PERFORM pg_current_xact_id(); ROLLBACK; END LOOP; END $$",
     )?;
-    commit_transactions(&mut session, 120)?;
+    commit_transactions(&mut session, 450)?;
     session.run_statement("CHECKPOINT")?;
     let contents = fs::read(&path)?;
     fs::write(
