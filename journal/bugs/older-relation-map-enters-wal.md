@@ -26,7 +26,7 @@ Three details matter:
 ## Limits
 
 - A map without a record, as in a new copy of a database, gets one at its first read or at the next start of a primary.
-- A checkpoint removes the record of a dropped slot, so that slot can return unnoticed.
+- [A later fix](older-origin-progress.md) covers a dropped slot that returns.
 - The cost was not measured.
 
 **Tests.** `restores::replaced_files`.

@@ -35,6 +35,6 @@ A request for each message of a WAL sender would be exact, and would add a round
 
 A standby stops its exports when it notices a new history, before it receives WAL of it. It continues once the store's owner has that history.
 
-**Limits.** Store nodes that return to backups and elect a leader without an override start no history, so nothing notices that case. [The options](restored-store-reuses-build-ids.md#the-archive) all have a cost.
+**Limits.** Store nodes that return to backups and elect a leader without an override start no history. [Another rule](restored-store-forked-wal-archive.md) covers that case.
 
 **Tests.** `archives::forks`.

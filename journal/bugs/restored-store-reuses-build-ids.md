@@ -25,11 +25,6 @@ The test shows the equal job IDs; the wrong publish was derived from the source.
 
 ## The archive
 
-W11 needs a new history, so it misses such a restore too. Nothing was built, and the manual has a procedure instead.
-
-| Option | Verdict |
-|---|---|
-| Treat a restart's gap in the LSNs as an override | One restarted voter causes that gap, so an ordinary failover would stop the archive. |
-| Save the voters' incarnations with the timeline's owner, and refuse a successor if all have changed | It is the most precise rule, and needs a new request. A failover after a power loss of the whole store would then stop the archive until an operator acts. |
+A restored server also [forked its WAL archive](restored-store-forked-wal-archive.md).
 
 **Tests.** `builders::restored_store` and `relation_that_was_stored_at_a_lost_lsn_is_not_adopted`.
