@@ -15,4 +15,6 @@ Six more runs ended the delays after 25 s. All of them passed within 39 s, so th
 
 **Fix.** The leader answers a repeat of an applied attach from its state, after a read barrier. The test is `slow_disk_blocks_attach`.
 
-**Open.** The election timeout could double with each term that has no leader. That changes the bounds on progress that the simulator checks, and was not built.
+The election timer now pauses while a replica's new term is being written. A candidate then waits three times as long as that write took, in addition to its timeout.
+Its timeout also doubles with each election that finds no leader, which covers voters that are slower than the candidate. Both end at 16 times the timeout, or about 10 s by default.
+Doubling alone was rejected: with writes of 1.5 s it would lose three elections first. The test is `slow_disks_block_election`, and the simulator's bounds on progress are unchanged.

@@ -11,7 +11,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use crate::configuration::Configuration;
-use crate::election::Suspicion;
+use crate::election::{Candidacy, Suspicion};
 use crate::history_change::{Entrance, HistoryProgress};
 use crate::invariants::Observation;
 use crate::membership::{PreferredProgress, Takeover, Target};
@@ -76,6 +76,7 @@ pub struct Replica<E: Environment> {
     /// The last term whose leader this incarnation has seen, or zero.
     pub(crate) last_leader_term: u64,
     pub(crate) suspicion: Option<Suspicion>,
+    pub(crate) candidacy: Candidacy,
     pub(crate) next_transfer_tick: u64,
     pub(crate) preferred_progress: PreferredProgress,
     pub(crate) takeover: Takeover,
@@ -143,6 +144,7 @@ impl<E: Environment> Replica<E> {
             announced_commit_index: 0,
             last_leader_term: 0,
             suspicion: None,
+            candidacy: Candidacy::default(),
             next_transfer_tick: 0,
             preferred_progress: PreferredProgress::default(),
             takeover: Takeover::default(),
@@ -274,9 +276,8 @@ impl<E: Environment> Replica<E> {
         }
         if self.can_campaign() || (self.is_leader() && self.is_released_learner()) {
             if self.is_leader()
-                || !self
-                    .environment
-                    .is_fault_triggered("store.election.skip_tick")
+                || !(self.pause_election_timer()
+                    || (self.environment).is_fault_triggered("store.election.skip_tick"))
             {
                 self.node.tick();
             }

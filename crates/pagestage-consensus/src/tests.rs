@@ -673,3 +673,41 @@ fn a_replica_that_needs_the_log_of_an_overridden_peer_accepts_an_override() {
         assert_eq!(replica.override_quarantine(), is_peer_overridden);
     }
 }
+
+/// Starts an election whose write takes `write_ticks`, and returns the later ticks until it times out.
+fn measure_election_ticks(replica: &mut TestReplica, write_ticks: usize) -> usize {
+    replica.node.raft.become_candidate();
+    replica.finish_event();
+    (0..write_ticks).for_each(|_| replica.tick());
+    complete_writes(replica);
+    let mut tick_count = 0;
+    while replica.node.raft.state == raft::StateRole::Candidate {
+        replica.tick();
+        tick_count += 1;
+    }
+    tick_count
+}
+
+#[test]
+fn a_candidate_waits_longer_for_votes_after_a_slow_write_of_its_own() {
+    for (write_timeouts, expected_timeouts) in [(0, 1), (3, 10), (100, 16)] {
+        let tick_count =
+            measure_election_ticks(&mut create_replica(&PEERS), write_timeouts * ELECTION_TICKS);
+        assert_eq!(tick_count / ELECTION_TICKS, expected_timeouts);
+    }
+}
+
+#[test]
+fn a_candidate_doubles_its_timeout_until_it_sees_a_leader() {
+    let mut replica = create_replica(&PEERS);
+    for expected_timeouts in [1, 2, 4, 8, 16, 16] {
+        assert_eq!(
+            measure_election_ticks(&mut replica, 0) / ELECTION_TICKS,
+            expected_timeouts
+        );
+    }
+    let term = replica.get_term();
+    (replica.node.raft).become_follower(term, to_raft_id(PEERS[0]));
+    complete_writes(&mut replica);
+    assert_eq!(measure_election_ticks(&mut replica, 0) / ELECTION_TICKS, 1);
+}

@@ -237,7 +237,6 @@ def test_slow_disk_blocks_attach(testbed, is_control):
     assert_correct(poll_until(lambda: store.is_compute_ready(0), 60), "the writer has not attached in 60 s")
 
 
-@pytest.mark.known_issue(is_timing_dependent=True)
 def test_slow_disks_block_election(testbed, is_control):
     """Each fdatasync of every store node takes 1.5 s. A database must still commit after the death of its leader. In
     the control a call takes 10 ms.
