@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use crate::TICK_INTERVAL;
-use crate::link_window::LinkWindow;
+use crate::link_window::{LinkWindow, RoundTrip};
 use crate::socket_state::{SocketState, read_device_queue_bytes};
 
 /// The kernel has no event for an acknowledgement, so one sender per node polls.
@@ -34,8 +34,8 @@ struct State {
     reserved_bytes: u64,
     /// Its mean in the last sample. Writers encode and encrypt those bytes, so they are in no queue.
     mean_reserved_bytes: u64,
-    /// The mean of the sockets' shortest round trips, weighted by their bytes in flight.
-    round_trip: Duration,
+    /// The mean of the sockets' round trips, weighted by their bytes in flight.
+    round_trip: RoundTrip,
     sample_start_time: Instant,
     sample_bytes: u64,
     /// The sum of the size times the lifetime of the sample's permits.
@@ -60,7 +60,7 @@ impl State {
     }
 
     fn poll_sockets(&mut self) {
-        let (mut total_bytes, mut weighted_seconds) = (0, 0.0);
+        let (mut total_bytes, mut minimum_sum, mut deviation_sum) = (0, 0.0, 0.0);
         self.sockets.retain(|(socket, reading)| {
             let Some(socket) = socket.upgrade() else {
                 return false;
@@ -73,13 +73,17 @@ impl State {
             SocketState::read(&socket).is_ok_and(|state| {
                 let byte_count = state.count_bytes_in_flight();
                 total_bytes += byte_count;
-                weighted_seconds += byte_count as f64 * state.min_round_trip.as_secs_f64();
+                minimum_sum += byte_count as f64 * state.round_trip.minimum.as_secs_f64();
+                deviation_sum += byte_count as f64 * state.round_trip.mean_deviation.as_secs_f64();
                 state.pending_bytes > 0
             })
         });
         self.written_bytes = total_bytes;
         if total_bytes > 0 {
-            self.round_trip = Duration::from_secs_f64(weighted_seconds / total_bytes as f64);
+            self.round_trip = RoundTrip {
+                minimum: Duration::from_secs_f64(minimum_sum / total_bytes as f64),
+                mean_deviation: Duration::from_secs_f64(deviation_sum / total_bytes as f64),
+            };
         }
     }
 }
@@ -95,7 +99,7 @@ impl Default for Link {
             written_bytes: 0,
             reserved_bytes: 0,
             mean_reserved_bytes: 0,
-            round_trip: Duration::ZERO,
+            round_trip: RoundTrip::default(),
             sample_start_time: Instant::now(),
             sample_bytes: 0,
             sample_reserved_byte_seconds: 0.0,

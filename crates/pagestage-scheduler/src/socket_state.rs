@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use linux_raw_sys::net::tcp_info;
 
+use crate::link_window::RoundTrip;
+
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct SocketState {
     /// Written and not acknowledged, rounded up to whole segments.
@@ -15,7 +17,7 @@ pub(crate) struct SocketState {
     pub peer_window_bytes: u64,
     /// Whether the retransmission timer has expired since the last acknowledgement.
     pub has_timed_out: bool,
-    pub min_round_trip: Duration,
+    pub round_trip: RoundTrip,
 }
 
 /// Reads a socket option.
@@ -58,7 +60,10 @@ impl SocketState {
             segment_bytes,
             peer_window_bytes: info.tcpi_snd_wnd.into(),
             has_timed_out: info.tcpi_retransmits > 0,
-            min_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
+            round_trip: RoundTrip {
+                minimum: Duration::from_micros(info.tcpi_min_rtt.into()),
+                mean_deviation: Duration::from_micros(info.tcpi_rttvar.into()),
+            },
         })
     }
 
