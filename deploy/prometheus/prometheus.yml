@@ -12,6 +12,12 @@ scrape_configs:
       key_file: monitor/tls/monitor.key
     file_sd_configs:
       - files: [monitor/targets.json]
+    relabel_configs:
+      # A node that listens on a loopback address serves HTTP.
+      - source_labels: [__address__]
+        regex: '(127(\.\d+){3}|\[::1\]|localhost):\d+'
+        target_label: __scheme__
+        replacement: http
 
   # Standbys that have a certificate from `site/standby-N`, which names no host.
   - job_name: pagestage-standbys
