@@ -209,6 +209,10 @@ impl Agent {
         let later_segments = (window.zip(snapshot)).map_or(&[][..], |(window, snapshot)| {
             window.get_segments_after(snapshot.point.lsn)
         });
+        let observed_time = (listing.heads.iter())
+            .filter(|head| head.origin_lsn == tip.point.origin_lsn && head.lsn <= tip.point.lsn)
+            .map(|head| head.observed_time)
+            .fold(tip.point.observed_time, Timestamp::max);
         let (leased_lsn, is_cancelled) = (AtomicU64::new(tip.point.lsn.0), AtomicBool::new(false));
         let mut lease_client = client.clone();
         client.set_follower_preference(true);
@@ -217,6 +221,7 @@ impl Agent {
             archive: &archive,
             clients: vec![client; REQUEST_COUNT],
             tip,
+            observed_time,
             lsn_step: MAX_SEGMENT_CHANGES as u64,
             snapshot,
             log_bytes: later_segments
@@ -337,6 +342,8 @@ struct Session<'a> {
     archive: &'a Archive<'a>,
     clients: Vec<StoreClient>,
     tip: Tip,
+    /// The time of the last complete round, until which `tip` has every acknowledged record.
+    observed_time: Timestamp,
     /// The most LSNs of the next segment.
     lsn_step: u64,
     /// The newest one from which the segments lead to `tip`.
@@ -432,7 +439,7 @@ impl<'a> Session<'a> {
                 self.write_head()?;
             }
         }
-        self.tip.point.observed_time = observed_time;
+        (self.tip.point.observed_time, self.observed_time) = (observed_time, observed_time);
         renew_lease(archive, &mut self.clients[0], last_lsn)
     }
 
@@ -472,7 +479,9 @@ impl<'a> Session<'a> {
 
     /// Records that `tip` is restorable, if it is.
     fn write_head(&self) -> Result<()> {
-        let (archive, point) = (self.archive, self.tip.point);
+        let (archive, mut point) = (self.archive, self.tip.point);
+        // After an idle period only the head has this time, and an incomplete round must keep it (P8).
+        point.observed_time = self.observed_time;
         if let Some(snapshot) = self.snapshot {
             // Pruning keeps it. A repository that was emptied or unmounted would still accept the head.
             let commit_path = archive.series.format_path(&CommitName(snapshot.sequence));

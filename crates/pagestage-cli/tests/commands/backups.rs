@@ -435,6 +435,35 @@ fn lsn_that_an_attach_has_skipped_is_refused() {
 }
 
 #[test]
+fn listed_end_of_an_idle_period_stays_restorable_while_the_agent_catches_up() {
+    let mut site = Site::start("1h");
+    site.create_relation(7, 1);
+    site.back_up_once("");
+    // Only the head has the time of this round.
+    site.back_up_once("");
+    let contents = site.read_contents(SOURCE, None);
+    let window = site.list_windows().remove(0);
+
+    // The skipped LSNs make the next round write two segments.
+    site.create_relation(8, 0);
+    site.cluster.down().unwrap();
+    site.cluster.up().unwrap();
+    (site.appender, site.epoch) = attach_writer(&site.cluster);
+    site.create_relation(9, 0);
+    let (mut command, faults) = site.create_faulty_command("run --database 0 --once");
+    // The first segment and its head precede the kill.
+    let rule = Rule::once(Action::Kill).with_skip_count(2);
+    let _kill = faults.arm_point("backup.object.write", rule).unwrap();
+    assert!(!command.output().unwrap().status.success());
+
+    let later_window = site.list_windows().remove(0);
+    assert_ne!(later_window["end_lsn"], window["end_lsn"]);
+    assert_eq!(later_window["end_time"], window["end_time"]);
+    let target = format!("--target-time {}", window["end_time"].as_str().unwrap());
+    site.assert_restores(1, &target, &contents);
+}
+
+#[test]
 fn interrupted_copy_of_a_build_continues() {
     let mut site = Site::start("1h");
     site.create_relation(7, 1);
