@@ -11,7 +11,7 @@ A review of each path to the message found two false alarms, and each is reprodu
 | A rollback and `DROP DATABASE` remove files before their record is written. A renewal waited up to 5 s for such a record only before an error. | It also waits before a warning. |
 | `COPY` and contended insertions extend a file by blocks of zeros, without a record. The previous copy had them and a promoted standby did not, so each of its renewals warned. | A block of zeros causes no warning. |
 
-**Neither is known to be the cause in that run,** whose benchmark has no rollback of a local relation and no promotion. Three servers with about 250 checkpoints each, hot updates, rebuilds, autovacuum and 44 crashes in all did not log the message.
+**Neither is known to be the cause in that run,** whose benchmark has no rollback of a local relation and no promotion. Three servers with about 250 checkpoints each, hot updates, rebuilds, autovacuum and 44 crashes in all did not log the message, and neither did ten nights of six servers in that benchmark.
 
 **Limits.** These cases can still cause the message, by reading of the source:
 
