@@ -31,7 +31,11 @@ With a warm cache, the server of a fresh build directory took 58 s of CPU time, 
 - Debian's GDAL links the system's libpq 15, while dblink needs functions of 17, and a process loads one library per name. The server therefore has `DT_RPATH`, which its modules' dependencies inherit. This was foreseen, not observed.
 
 **Test.** A chroot cannot run systemd, so it would not test the units. `deploy/test-packages` boots a virtual machine instead, and runs the manual's own command blocks.
-The machine is emulated, and the first run starved at a host load above 600: the server logged for minutes that it could not renew its lease, although the store had a leader. One cause was the guest's clock. The kernel marked the emulated TSC as unstable and used the HPET, so each clock read was a system call and a device access.
-At host loads of 110 to 750, `postgres init` took about 7 minutes with the HPET, 3 to 5 minutes with `tsc=reliable`, and 4 s without emulation. Those are one or two runs each. With that option, the whole test passed in 16 minutes.
+The machine is emulated, and two runs on a busy host failed: the server logged for up to minutes that it could not renew its lease.
+
+- The guest's kernel marked the emulated TSC as unstable and used the HPET, so each clock read was a system call and a device access. At host loads of 110 to 750, `postgres init` took about 7 minutes with the HPET,
+  3 to 5 minutes with `tsc=reliable`, and 4 s without emulation. Those are one or two runs each.
+- Emulated, the idle store and server use about one core of the host. Pinned to one core, the guest kept its leaders. With a fifth of a core it had the same symptom for 100 s,
+  and elected leaders within seconds of getting the core back. The second failed run had shared its CPU time with a package build.
 
 **A later pgvector.** A second attempt failed too: Debian's index listed 0.8.7, but the mirror had no such archive, and conda-forge's newest build was 0.8.1. A version that cannot be built and tested is not pinned.
