@@ -17,3 +17,11 @@
 **Cause.** A snapshot reuses any range whose LSN is after that range's last change. The log had lost and skipped the LSN of those ranges, and the changes before it.
 
 **Fix.** A snapshot reuses no range of a skipped LSN. The test is `snapshot_reuses_no_range_of_a_lost_lsn`.
+
+## The newest manifest was damaged
+
+**Symptom.** The disks returned to older copies, and the repository's newest manifest was damaged. The agent reported success instead of stopping.
+
+**Cause.** It compared the last archived LSN with the log only after it had read that manifest, and a damaged one made it begin a new window unchecked.
+
+**Fix.** The agent takes that LSN from the objects' names. The test is `damaged_manifest_does_not_hide_that_the_store_has_lost_its_lsn`.

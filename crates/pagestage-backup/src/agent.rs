@@ -282,11 +282,17 @@ impl Agent {
         client: &mut StoreClient,
         listing: &Listing,
     ) -> Result<Option<Tip>> {
+        // The names have this LSN, so the check does not depend on an intact manifest.
+        let segment_lsns = listing.segments.iter().map(|name| name.point.lsn);
+        let snapshot_lsn = listing.snapshots.last().map(|name| name.point.lsn);
+        let Some(backup_lsn) = segment_lsns.chain(snapshot_lsn).max() else {
+            return Ok(None);
+        };
+        let database = self.options.database;
+        check_continuation(database, &archive.confirm_log(client)?, backup_lsn)?;
         let Some(tip) = archive.load_tip(listing)? else {
             return Ok(None);
         };
-        let (database, backup_lsn) = (self.options.database, tip.point.lsn);
-        check_continuation(database, &archive.confirm_log(client)?, backup_lsn)?;
         // An existing lease can be at a later LSN.
         match (self.acquire_lease(archive, client, Some(backup_lsn)))
             .and_then(|()| client.list_changes(database, backup_lsn, backup_lsn))

@@ -78,3 +78,29 @@ fn snapshot_reuses_no_range_of_a_lost_lsn() -> Result<()> {
     assert_eq!(copy.connect()?.query_text(CHECKSUM)?, expected);
     Ok(())
 }
+
+/// The manifest's name has the lost LSN, so the agent needs none of its contents for the refusal.
+#[test]
+fn damaged_manifest_does_not_hide_that_the_store_has_lost_its_lsn() -> Result<()> {
+    let (mut testbed, mut session) = start_with_items("")?;
+    let repository = create_repository(&testbed);
+    testbed.cluster.create_client()?.identify_log(DATABASE)?;
+    save_disks(&testbed)?;
+    session.run_statement("DELETE FROM items WHERE id <= 900")?;
+    testbed.server.stop()?;
+    back_up_once(&testbed, &repository, DATABASE)?;
+    let mut command = Command::new("sh");
+    command.args([
+        "-c",
+        "truncate --no-create --size=-1 */history-*/snapshots/*",
+    ]);
+    run_command(command.current_dir(testbed.directory.get_path().join("repository")))?;
+    assert!(run_command(&mut repository.create_command("verify")).is_err());
+
+    restore_disks(&testbed)?;
+    testbed.replace_files()?;
+    testbed.server.start()?;
+    let result = back_up_once(&testbed, &repository, DATABASE);
+    assert_fails_with(result, "of its backup");
+    Ok(())
+}
