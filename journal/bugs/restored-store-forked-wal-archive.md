@@ -36,6 +36,9 @@ Another data directory continues that timeline only if more than half of those v
 The owner's identity changes with a reboot, and with a start that fetches WAL. Both follow a power loss, so the rule compares only the identity's origin, and also that from before the start.
 
 **Cost.** One more request a second from each primary, and one page for each restart of a voter. A failover stops the archive until an operator confirms it, if the store has restarted and the previous primary has not reached it since.
+Patroni starts every member as a standby, so each stop of the whole cluster has that cost there.
+
+At first, a primary without an archive did not log its refusal, although the error of its standbys refers to its log. `primary_without_an_archive_logs_how_to_confirm_its_timeline` tests that.
 
 **What remains.** The owner's directory can lack archived WAL. It may be a snapshot of the same age as the store's disks, which is the hazard of stock PostgreSQL. Or the disks may be from before a failover, and the operator starts the former primary.
 

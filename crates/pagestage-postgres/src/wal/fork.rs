@@ -102,11 +102,14 @@ pub fn begin_run() -> Result<()> {
     let (node, manager, mut client) = (node::get_node(), node::get_manager()?, create_client()?);
     let mut owner = read_owner(&manager)?;
     let update = || update_owner(node, &manager, &mut client, &mut owner, create_history_file);
-    // A restart of the store is common, so only a server that archives warns of it.
-    if retry_on_timeout(update)?
-        .is_some_and(|cause| cause == ForkCause::Override || wal::archive::is_enabled())
-    {
-        warning!("pagestage: {}", create_error(node));
+    match retry_on_timeout(update)? {
+        None => {}
+        // A restart of the store is common, so only a server that archives warns of it. The refusal
+        // of a standby refers to this log.
+        Some(ForkCause::StoreRestart) if !wal::archive::is_enabled() => {
+            log!("pagestage: {}", create_error(node))
+        }
+        Some(_) => warning!("pagestage: {}", create_error(node)),
     }
     Ok(())
 }

@@ -272,6 +272,24 @@ fn failover_after_a_restart_of_the_store_continues_the_archive_once_that_is_conf
     wait_for_archiver(&mut testbed.connect()?)
 }
 
+/// The refusal of a standby refers to the primary's log.
+#[test]
+fn primary_without_an_archive_logs_how_to_confirm_its_timeline() -> Result<()> {
+    let (mut testbed, _) = start_with_items("")?;
+    testbed.server.kill()?;
+    back_up_store_disks(&testbed)?;
+    testbed.replace_files()?;
+    testbed.server.start()?;
+    let standby = testbed.start_standby("standby", "")?;
+    check_stream_refusal(&standby)?;
+    let log = testbed.server.read_log();
+    ensure!(
+        log.contains("because the store has restarted"),
+        "the primary's log lacks the cause of the refusal"
+    );
+    Ok(())
+}
+
 #[test]
 fn restart_of_the_store_stops_no_archive_if_the_primary_reaches_it_again() -> Result<()> {
     let (mut testbed, _archive) = start_with_archive("checkpoint_timeout = 1d")?;
