@@ -88,3 +88,15 @@ most). TCP connections to another machine did stall: 42, 62 and 64 ms, against 1
 The slow follower was then repeated with both versions alternating on the same machines. The worst ratios were 1.46,
 0.91 and 1.62 in the publishes for 87a4d55, and 1.09, 1.51 and 1.23 for 2918ec0. That shows no regression; the
 machines' noise is as large as the margin.
+
+## The repeat with windows and the layout codec
+
+The [windows](isolation.md) that replaced the latency controller were tuned on one machine, and each node bounds only what it sends.
+One machine cannot show what happens when 30 senders with their own links, cores and clocks meet on the same store nodes. The questions are:
+
+| Question | Smallest cluster that answers it |
+|---|---|
+| Does the publish rate of 40 compute machines still grow at 95% of linear from 3 to 24 store nodes, with a Jain index of 0.9? | 40 compute and 24 store machines of 2 cores |
+| Does the foreground bound hold while 30 of them publish, which a92209c missed at 1.9 to 2.3, and at what publish rate? | The same 40, and 12 of the store machines |
+| Do requests stall for less than 200 ms when a store node is killed at that peak? With a92209c they stalled for 1.2 s. | The same |
+| What share of its idle rate does one builder keep at 30% load? | 5 of the other store machines |
