@@ -28,7 +28,7 @@ The test is `builder_without_a_module_or_a_data_file_is_refused_by_name`.
 
 **Fix.** That file is a component, so a builder in another zone is refused. The test is `builder_with_other_data_files_is_refused_by_name`.
 
-## Open: an undefined setting is empty
+## An undefined setting was empty
 
-The builder's worker connects as the bootstrap superuser. A default of that role for an unknown name creates a placeholder variable, which a reset leaves as an empty string, and an extension cannot remove it.
-Refusing the builder would also hit a default such as `hnsw.ef_search`, which is a placeholder until its module is loaded. The test is `known_issue_undefined_setting_is_empty_on_a_builder`.
+The builder's worker connects as the bootstrap superuser. A default of that role for an unknown name creates a placeholder variable, which a reset leaves as an empty string, where the session gets a null.
+Refusing the builder would also hit a default such as `hnsw.ef_search`, which is a placeholder until its module is loaded. A patch now exports the removal of a placeholder. The test is `undefined_setting_is_null_on_a_builder`.

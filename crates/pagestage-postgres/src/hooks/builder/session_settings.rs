@@ -94,6 +94,11 @@ fn restore_built_in_defaults() {
         // SAFETY: the variable is valid. A reload resets a variable that has left the file likewise.
         unsafe {
             if let PGC_S_ENV_VAR | PGC_S_GLOBAL..=PGC_S_DATABASE_USER = (*variable).source {
+                // A reset would leave an empty string, where the session gets a null.
+                if (*variable).flags & pg_sys::GUC_CUSTOM_PLACEHOLDER as i32 != 0 {
+                    pg_sys::RemoveGUCPlaceholder(variable);
+                    continue;
+                }
                 // As in `set_guc_source`. The next assignment appends the variable to `guc_nondef_list`,
                 // and a second entry would cut others from that list, which parallel workers receive.
                 let link = (*variable).nondef_link;

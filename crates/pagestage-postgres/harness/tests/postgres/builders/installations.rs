@@ -233,8 +233,8 @@ fn parallel_workers_of_a_builder_have_the_settings_of_the_session() -> Result<()
     session.run_statement("SELECT bt_index_check('items_text', true)")
 }
 
-/// Returns the rows that an index from a builder has for the null value of an undefined setting.
-fn count_rows_of_an_undefined_setting() -> Result<i64> {
+#[test]
+fn undefined_setting_is_null_on_a_builder() -> Result<()> {
     let (testbed, mut session, builder) = start_with_builder("")?;
     // A session loads the defaults of its role only when it connects.
     (testbed.connect()?).run_statement("ALTER ROLE postgres SET app.tenant = 'other'")?;
@@ -244,17 +244,11 @@ fn count_rows_of_an_undefined_setting() -> Result<i64> {
          CREATE INDEX CONCURRENTLY items_tenant ON items (get_tenant(id)); SET enable_seqscan = off",
     )?;
     assert_eq!(builder.count_builds(&testbed.server.read_log()), 1);
-    session.count_rows("items WHERE get_tenant(id) IS NULL")
-}
-
-#[test]
-#[should_panic(expected = "the setting was not null on the builder")]
-fn known_issue_undefined_setting_is_empty_on_a_builder() {
-    let row_count = count_rows_of_an_undefined_setting().unwrap();
     assert_eq!(
-        row_count, ITEM_COUNT,
-        "the setting was not null on the builder"
+        session.count_rows("items WHERE get_tenant(id) IS NULL")?,
+        ITEM_COUNT
     );
+    Ok(())
 }
 
 #[test]
