@@ -116,6 +116,7 @@ so `git grep -l WORD journal/bugs` finds the reports on a subject. [Known issues
 - [A 150 GB index and 40 compute nodes on one machine](one-machine-scale.md)
 - [Scale-out on separate machines](scale-out.md)
 - [What the fixes since d935cb3 cost](cost-of-the-fixes.md)
+- [The runs behind the manual's figures, and the bottleneck of each missed target](final-figures.md)
 - [Benchmarks of earlier commits](earlier-benchmarks.md)
 - [Publish modes of earlier commits](earlier-publish-modes.md)
 - [Scaling runs of earlier commits](earlier-scaling-runs.md)

@@ -1,7 +1,7 @@
 # What the fixes since d935cb3 cost
 
 `workloads/measure-targets rate overlapped calls failure fence` ran alternately on d935cb3 and 6de83dd, three times each, on an otherwise idle 32-core VM.
-[benchmarks.md](../docs/reference/benchmarks.md#one-machine) has each value.
+[The earlier benchmarks](earlier-benchmarks.md#publishes-on-one-machine) have each value.
 
 - The publish rates, the staged calls and the stalls at a node's failure are inside the release's range or overlap it.
 - A persistence cache hit takes about 12 ns longer, and the fence's p99 hold about 0.05 ms. Neither was profiled; each checked call now reads the clock for the read lease.

@@ -251,3 +251,283 @@ On one 4-core machine at e202130, `small-beside-large.toml` published 64 MiB in 
 
 That last comparison was wrong. A publish directly after the benchmark's setup takes 0.6 s longer, and only the run without the large build began so early. The guess, not
 verified, is the scheduler's first probe, after the setup's commits. With a delay of 5 s the ratio is 1.9 to 2.8.
+
+## The manual's figures up to release a92209c
+
+These figures are of a92209c and older commits. Their targets are those of their time. They predate the layout codec, the pacing by windows,
+the parallel builds and the validation from a log.
+
+### Publishes
+
+Nodes have default settings except where stated. The versions ran alternately, each value is one run, and every run verified every page.
+The first table compares commit 6de83dd with the release d935cb3. The other tables of this section compare b127790, which has the product code of d935cb3, with the earlier release b8b6a62.
+[Workload files](../docs/reference/workloads.md#method) defines the publish time, the roofline and [the foreground bound](../docs/reference/workloads.md#the-foreground-bound).
+
+```sh
+pagestage bench run workloads/smoke.toml                  # seconds, on any machine
+workloads/measure-targets rate overlapped failure fence calls disk_bytes memory   # on one machine
+```
+
+#### Publishes on one machine
+
+An otherwise idle VM with 32 cores and one disk for three store nodes, without TLS.
+
+| Measure | Target | 6de83dd | d935cb3 | Result |
+|---|---|---|---|---|
+| Idle publish of 4 GiB, spatial pages, MB/s | 90% of the roofline | 1452, 1242, 1193 | 1760, 1329, 1130 | **Missed:** 49 to 55% |
+| The same, vector pages | | 525, 528, 646 | 552, 546, 573 | **Missed:** 28 to 45% |
+| Publish time of an appending 4 GiB build in [overlapped mode](../docs/internals/design.md#overlapped-mode), s | Under 1 | 0.11, 0.11, 0.13 | 0.10, 0.10, 0.12 | Met |
+| Slowest request while a store node is killed; paused, at 30,000 requests/s, ms | Under 200 | 93, 83, 101; 79, 77, 85 | 83, 92, 100; 65, 80, 76 | Met |
+| Fence hold of 100 builds under 64 evictors: p99; maximum, ms | 1; 5 | 0.44, 0.24, 0.25; 0.58 | 0.20, 0.18, 0.20; 0.27 | Met |
+| Staged write; read, over bare calls | 1.25 | 1.07, 1.06, 1.15; 1.05, 1.01, 1.12 | 1.06, 1.02, 1.13; 1.08, 1.01, 1.05 | Met |
+| Persistence cache hit, ns | 50 | 43, 47, 40 | 30, 31, 34 | Met |
+
+These ran on another VM of that size with ext4. Only the last row uses TLS.
+
+| Measure | Target | b127790 | b8b6a62 | Result |
+|---|---|---|---|---|
+| Disk bytes per incompressible byte | 4.2 | 4.01 | 4.01 | Met |
+| Service and builder memory at 1 GiB; 48 GiB, MiB | 256 + 16 B per page | 96; 244 | Not run | Met at these sizes |
+| Seconds per GB at 1 GiB; 48 GiB, mostly staged on tmpfs | Flat to 150 GB | 3.3; 2.7 | Not run | 150 GB was not run |
+| `small-beside-large.toml`: publish of 64 MiB beside 2 GiB; alone, s | Twice the time alone | 0.46, 0.26, 0.23; 0.17, 0.12, 0.12 | Not run | **Missed in two of three** |
+
+#### Publishes on separate machines
+
+VMs with TLS, about 2 ms apart, whose network uses their own cores. Their speeds differ by up to a factor of 2, and their hosts often stole over a third of the CPU time
+in a run's worst interval. The network's share of the roofline is plain TCP in the pattern of relayed copies. A cluster has three store machines with a retention
+of 1 s, a builder's machine and a bystander, all with 4 cores.
+
+| Idle cluster | Target | b127790 | b8b6a62 | Result |
+|---|---|---|---|---|
+| Publish of 2 GiB, spatial pages, MB/s | 90% of the roofline | 427, 399, 488 | 540, 541, 342 | **Missed:** 70 to 86% |
+| The same, vector pages | | 303, 344, 161 | 327, 260, 368 | **Missed:** at most 85% at the median. One run exceeded the probe by 3%. |
+| Overlapped publish time, appending 4 GiB, s | Under 1 | 0.83, 0.20, 0.24 | | Met |
+
+Overlapped mode sends 1.00 bytes per byte of an appending build. Random inserts send up to 1.22, and [a final rewrite of every page 2.0](overlapped-upload.md).
+
+`foreground-bound.toml` ran with one builder of 512 MiB, 8 MiB of buffers and a page cache of 32 MiB. Each load had its own cluster, and is a share of the
+capacity of b8b6a62 there. A ratio is the higher median p99 ratio of store reads and durable writes during the publish, and the limit is 1.5.
+
+| Load | Version | MB/s | Whole build, s | Bystander's ratio | Builder's node | Verdicts |
+|---|---|---|---|---|---|---|
+| 10% | b127790 | 142, 133, 157 | 4.5, 4.9, 4.2 | 1.00, 1.42, 0.79 | 2.06, 1.72, 1.21 | fail, inconclusive, inconclusive |
+| | b8b6a62 | 84, 57, 53 | 32, 20, 21 | 0.89, 1.44, 1.11 | 1.12, 1.11, 1.17 | inconclusive, pass, inconclusive |
+| 30% | b127790 | 144, 112, 138 | 5.2, 4.5, 5.0 | 1.27, 1.16, 1.17 | 1.76, 1.48, 1.42 | fail, pass, inconclusive |
+| | b8b6a62 | 55, 59, 47 | 27, 21, 26 | 1.27, 0.87, 1.13 | 1.14, 1.01, 1.13 | pass, inconclusive, inconclusive |
+| 50% | b127790 | 168, 125, 149 | 4.4, 5.3, 4.8 | 1.27, 0.77, 1.18 | 0.99, 1.42, 1.49 | inconclusive, inconclusive, pass |
+| | b8b6a62 | 63, 62, 63 | 18, 29, 18 | 0.54, 1.13, 0.78 | 0.82, 0.91, 1.00 | inconclusive, inconclusive, fail |
+
+**The rate is missed at 10 and 30% load,** with 17 to 20% and 12 to 15% of the roofline against targets of 70 and 50%. At 50% load it is twice that of b8b6a62, which is the target.
+
+The whole build should take no longer than with the first version, 2a71342. That comparison ran the whole cluster on one 4-core VM, 15 times per load:
+
+| Seconds, median (worst) | 10% load | 30% | 50% |
+|---|---|---|---|
+| b127790 | 4.5 (15.4) | 6.4 (8.5) | **8.3 (15.6)** |
+| 2a71342 | 5.0 (11.5) | 7.6 (13.1) | 6.8 (13.2) |
+
+#### Publishes of forty machines
+
+All machines have 2 cores. `forty-machines.toml` ran once per row on 12 store machines, with 30 builders of 16 to 192 MiB, 10 bystanders and 115 requests/s
+per machine: 15% of the closed-loop rate of b8b6a62. b8b6a62 was not run, and the store's roofline was not probed.
+
+| Store | MB/s | Ratio during the publish: bystanders (90% interval; worst node); builders' nodes | Slowest request | Verdict |
+|---|---|---|---|---|
+| Healthy | 376 | 2.3 (1.6-3.0; 30); 1.8 | 893 ms | **fail** |
+| One disk capped at 10 MiB/s, and another node killed for 6 s during a publish | 208 | 1.9 (1.1-2.0; 5.1); 1.7 | 1,195 ms | **fail** |
+
+All 240 builds of each run committed at their first attempt.
+
+With `scale-out.toml`, all 40 published together into an idle store whose disks were capped at 40 MiB/s. That meets the targets of 95% of linear growth and a Jain index of 0.9.
+
+| Store nodes | Index size | MB/s | b8b6a62 | Jain index |
+|---|---|---|---|---|
+| 3 | 24 MiB | 80, 76, 77 | 79, 75, 76 | Over 0.99 |
+| 24 | 192 MiB | 612, 630, 613 | 611, 633, 637 | Over 0.99 |
+
+### PostgreSQL
+
+`postgres/run-bench` runs one server per configuration and measures them alternately. `stock` is the unpatched server of the same
+source and options, in `pg_default`. `standbys` adds two synchronous standbys. `staged` has the extension's defaults, and `uncached` has no
+[page cache](../docs/reference/page-cache.md). Without `--cluster`, the store and the standbys run on the same machine.
+
+```sh
+postgres/run-bench --cluster site --standby-network 10.0.0.0/16 --configurations stock,standbys,staged \
+    --indexes btree,gist-sorted,spgist --places 5000000    # or: --indexes ivfflat,hnsw --dimensions 384
+postgres/run-bench --cluster site --first-database 1 --configurations stock,staged,uncached \
+    --operations load,scans,toast,partitions,redo --places 4000000
+```
+
+`--partitions`, `--partition-rows` and `--partition-methods` select the number, the mean size and the access methods of the small partitions.
+
+A rebuild is a `REINDEX INDEX CONCURRENTLY` under 1,000 transactions/s from 64 open-loop clients. They choose rows of the indexed
+table by a Zipf distribution; nine in ten read one, and the rest update its indexed columns. The output has the time of each
+phase. 200 index queries follow. Each run checks the count of updates, and compares the index with a sequential scan.
+
+The figures are from an 8-core VM with 128 MB of shared buffers, and three store VMs 2 to 3 ms away, with TLS. The hosts were shared.
+Each cell is the median of three runs, with the worst in parentheses. The rebuilds are of commit 3381405, which has zstd as its codec, and PostgreSQL's own validation and GiST build.
+Figures marked †, and the third table, are of earlier commits
+on slower VMs: nine streams carried 150 to 200 MB/s to the server, and the slowest store VM took 140 to 160 MB/s from it, or 60 MB/s on one stream.
+One of the two standbys was on that VM.
+
+| Index | Rebuild, s: stock | staged | of which publish | First queries, ms: stock | staged |
+|---|---|---|---|---|---|
+| B-tree, 295 MB | 4.0 (4.1) | 5.3 (5.4) | 1.2 | 70 (76) | 72 (79) |
+| GiST, 207 MB | 11.2 (12.2) | 12.9 (13.1) | 0.8 | 67 (68) | 62 (63) |
+| SP-GiST, 231 MB | 31.4 (33.4) | 35.6 (36.5) | 1.7 | 57 (69) | 66 (70) |
+| IVFFlat, 165 MB | 1.5 (1.8) | 2.2 (2.5) | 1.1 | 232 (324) | 233 (371) |
+| HNSW, 207 MB | 14.2 (14.8) | 14.9 (14.9) | 2.6 | 283 (314) | 292 (344) |
+| B-tree, 1,181 MB † | 23.2 (26.5) | 28.3 (36.7) | 7.8 | 123 (161) | 132 (144) |
+| B-tree, 354 MB; cache of 200 MB, a quarter of the table † | 5.0 (5.1) | 13.9 (16.0) | 2.1 | 84 (91) | 1,478 (1,635) |
+
+| p99 during the rebuild, ms | Read: stock | staged | Commit: stock | standbys † | staged |
+|---|---|---|---|---|---|
+| B-tree, 295 MB | 0.7 (1.6) | 2.4 (2.6) | 3.7 (8.4) | 3,676 (3,873) | 14 (26) |
+| GiST | 0.9 (1.5) | 0.5 (2.0) | 2.8 (3.6) | 24 (24) | 10 (16) |
+| SP-GiST | 2.1 (3.6) | 3.5 (3.7) | 6.6 (6.7) | 2,512 (2,708) | 25 (29) |
+| IVFFlat | 1.7 (1.8) | 0.7 (3.3) | 7.7 (12) | 1,964 (1,986) | 25 (58) |
+| HNSW | 2.1 (2.9) | 1.8 (2.1) | 13 (16) | 2,172 (2,235) | 81 (371) |
+| B-tree, 1,181 MB † | 2.6 (2.8) | 2.2 (3.6) | 13 (18) | | 36 (60) |
+| B-tree with the small cache † | 0.7 (0.8) | 25 (26) | 5.5 (7.1) | | 53 (103) |
+
+| Seconds; tables of 500 MB | Stock | Staged | Uncached |
+|---|---|---|---|
+| `COPY` | 4.7 (5.7) | 6.4 (6.6) | 4.7 (5.6) |
+| First scan, which sets hint bits | 0.68 (0.68) | 0.66 (0.88) | 2.0 (2.0) |
+| First `VACUUM` | 0.75 (0.82) | 2.7 (2.7) | 3.4 (3.7) |
+| Sequential scan | 0.25 (0.42) | 0.36 (0.41) | 1.25 (1.37) |
+| The same with four workers | 0.08 (0.09) | 0.09 (0.10) | 0.87 (0.93) |
+| Scan of toasted vectors | 0.46 (0.48) | 0.52 (0.52) | 2.0 (2.2) |
+| `ANALYZE` | 0.21 (0.30) | 0.30 (0.32) | 1.15 (1.22) |
+| Index scan of 8,000 scattered rows | 0.07 (0.15) | 0.07 (0.11) | 0.61 (0.64) |
+| `REINDEX` of 200 small partitions | 0.42 (0.55) | 1.2 (1.3) | 0.74 (0.76) |
+| Crash recovery after 120,000 scattered updates | 1.7 (1.8) | 5.3 (5.5) | 8.4 (8.6) |
+
+#### Commits and targets
+
+A single-row commit takes 7 to 8 ms at the median, which is two round trips. Stock takes 0.3 ms, or 4 ms with the standbys. With
+`synchronous_commit = local` it takes 0.4 ms. Bulk writes share one TCP stream to the database's leader.
+
+With the store on the same idle 32-core machine, the median single-row commit takes 1.01 to 1.10 ms. It took 0.96 to 1.20 ms with d935cb3, which has no read lease.
+Those are three runs of `postgres/run-bench --operations commits`.
+
+| Target | Result |
+|---|---|
+| Rebuild within 1.1x of stock, plus the least time of the publish | Met by HNSW, and by the large B-tree except in its worst run. Missed with the small cache, and by the others by 2 to 15% if the link carries 490 MB/s, the most that such VMs reached. |
+| First queries within 1.25x, if the cache holds table and index | Met. |
+| Read p99 within 1.5x | Met, except by the small B-tree (3.4x), by SP-GiST (1.7x) and with the small cache. Without a rebuild, the ratio varied from 0.2 to 6.8. |
+| Commit p99 no worse than with two synchronous standbys | Met during a rebuild, where measured. Without one, the two are about equal. |
+| Uncached scan at 80% of the link | Met with workers. One process reaches about 80%, and is limited by its CPU. |
+| First `VACUUM` within 2x of stock, or at 80% of the link | Missed, at 3.6x. |
+
+Those figures predate the current [pacing](../docs/internals/pacing.md), which has not been measured on separate machines.
+
+### Restores
+
+With 9 GB of tables and 1 GB of WAL from random updates, a server on another machine answered 14 to 24 s after the restore began.
+With `full_page_writes = off`, redo reads every page from the store, and 171 MB of WAL took 75 s.
+
+### Standbys
+
+```sh
+postgres/run-bench --primary-host p --standby-hosts s1,s2,s3 --step visibility --rows 12000000 --rounds 4
+```
+
+The other steps are `reads`, `rebuild` and `promotion`. The primary takes 500 skewed updates per second, and every lookup is checked. The figures
+are from VMs 2 to 3 ms apart, with TLS: an 8-core primary, 39 standbys of 2 cores, six store nodes, and 512 MB of shared buffers.
+
+| From the commit of `CREATE INDEX CONCURRENTLY` | Samples | Index valid, median (p99) | First lookup complete |
+|---|---|---|---|
+| 12 MB, on 8 standbys | 320 | 15 ms (36) | 35 ms (83) |
+| 3 GB, on 8 standbys | 32 | 20 ms (80) | 42 ms (125) |
+| 12 MB, on all 39 | 390 | 21 ms (41) | 52 ms (96) |
+
+The first lookup reads each level of the index from the store.
+
+| Measure | Result |
+|---|---|
+| Restore and start of all 39 at once, with 6 GB of tables and indexes | 0.6 to 1.5 s, and 2.3 to 5.3 s |
+| Index lookups on all 39, with warm caches | 1.8 million per second; 88% of the sum of each standby alone |
+| Rebuild of 250 MB on the primary, with 39 standbys and without | 3.18 s and 2.97 s (medians of nine; worst 5.3 and 6.2 s) |
+| Promotion until the first commit, at 800 updates per second, with 0.6 GB of overlay, on three store nodes | 0.45 to 0.48 s in three runs, measured before the read lease |
+| Promotion until the first commit, idle, on one loaded 32-core machine: with a running primary, and just after it was killed | 0.15 to 0.26 s, and 10.0 s (three runs each) |
+
+### Store commits and reads
+
+```sh
+cargo run --release -p pagestage-store --example measure_replication
+cargo run --release -p pagestage-cli --example measure_store -- --cluster D read 2560
+cargo test --release -p pagestage-store --lib measure_ten_million -- --ignored --nocapture   # the page index
+```
+
+The first command measures three nodes on one disk. These are the ranges of three runs on a shared, loaded 32-core machine.
+
+| Measure | Result |
+|---|---|
+| One-page commit, median | 1.0 to 2.0 ms |
+| Linearizable read, median | 0.2 to 0.4 ms |
+| Log throughput of one database | 153 to 198 MiB/s |
+
+On one 8-core virtual machine, the second command gives 71,000 to 79,000 linearizable reads per second with 64 clients, and 87,000 to
+99,000 with 2,560, at a p99 of 62 to 71 ms.
+
+### Store failures
+
+[One machine](#publishes-on-one-machine) has the stall when one store node is killed or paused.
+
+When one of three zones, on six virtual machines, was destroyed under load, no query took over 169 ms. A write to the index that was being published waited up to 1.1 s, and the publish stalled for 2.3 s.
+
+With `measure_store write 2048` at about 200 MiB/s on one 8-core virtual machine, a replica that was stopped for a minute caught up in
+35 s. The writer kept at least 60 MiB/s, and the leader's log peaked at 2.3 GiB.
+
+### A large table
+
+These figures are from one table of highly compressible pages, on three 4-core virtual machines with TLS and default settings:
+
+| Measure | 10 GiB | 1 TiB |
+|---|---|---|
+| Memory: peak during a load at 0.9 to 1.2 GB/s | 72 to 145 MiB | 1.3 to 1.5 GiB |
+| Memory: settled; after a restart | 32 to 35 MiB; not measured | 893 to 955 MiB; 363 MiB |
+| Checkpoint; descriptors | 1 MiB; 31 | 7 MiB; 46 |
+| Start after SIGKILL with an empty page cache, until the replica serves | Not measured | 0.7 to 0.9 s |
+| Point read p99, seven alternating runs | 4.2 to 8.1 ms | 5.4 to 7.7 ms; median 1.02x, worst 1.33x |
+| Commit p99, the same runs | 7.4 to 14.6 ms | 7.4 to 12.2 ms; median 0.92x, worst 1.15x |
+
+A scan after the restarts verified every page of the 1 TiB. A round trip there takes about 2 ms, which hides small differences.
+After a start, a node loads the length tables of its extents in the
+background, for about 20 s per TiB; a read waits only for those of its own rewrite.
+
+An uncached scan of a 4 GiB table that compresses by 2, with 8 threads and each store disk capped at 30 MiB/s, in three runs:
+
+| Store nodes | Extents per node, MiB | MB/s | MB/s with the reader's link at 1 Gbit/s |
+|---|---|---|---|
+| 3 | 2,081 | 91 to 109 | 119 (one run) |
+| 6 | 1,020 to 1,059 | 220 to 233 | 200 to 204 |
+| 12 | 510 to 531 | 370 to 389 | 223 to 228, which fills it |
+
+Two loaded and vacuumed PostgreSQL tables of 5 million rows settled on six nodes at 0.95 store bytes per byte (identifiers, dates, prices and
+addresses) and 1.45 (an MD5 string, random coordinates and tags). That omits the Raft log, which stayed at 0.6 GB on each replica's node.
+
+```sh
+# Arguments: cluster directory, GiB, random bytes per page, then load, probe or scan, and threads.
+# It becomes the writer of database 0.
+cargo run --release -p pagestage-cluster --example measure_table -- D 1024 8 load
+```
+
+### Page cache
+
+| Measure | Store on the same machine (32 cores) | Store on three other VMs, 2 ms away |
+|---|---|---|
+| A hit, relative to a bare `preadv`: single pages; a scan | 1.4x; 1.3x | |
+| First scan into an empty cache; a scan past a full one | +48%; +6% | +3%; -2% |
+| Random misses: empty; full | +2%; +2% | +6%; -6% |
+| Logged writes: empty; full | +5%; +13% | 0%; +5% |
+
+The last three rows are the time relative to no cache, when nothing hits. They are medians of 12 and 7 runs, which differ by 10% or more. They were
+measured with each process writing the files itself.
+[The journal](page-cache.md) has the times, and the gain in SQL.
+
+```sh
+pagestage cluster up --dir cluster --compute-nodes 0
+cargo run --release --example measure_page_cache -- --cluster cluster --dir node
+```

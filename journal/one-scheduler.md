@@ -158,7 +158,7 @@ the builder's own node had ratios of 5 to 10.
 
 ### The last measurement
 
-[benchmarks.md](../docs/reference/benchmarks.md#separate-machines) has it. Under load the roofline was 770 to 970 MB/s, set by the network, and the scheduler admitted 112 to 168. The builder's
+[The earlier benchmarks](earlier-benchmarks.md#publishes-on-separate-machines) have it. Under load the roofline was 770 to 970 MB/s, set by the network, and the scheduler admitted 112 to 168. The builder's
 own node reaches the bound first, at ratios of 1.0 to 2.1 against the bystander's 0.8 to 1.4. There, compression, TLS and the network's tunnel share four cores with the queries.
 
 On the idle VMs, the write phase of 2 GiB took 3.1 to 5.9 s against the release's 0.8 to 5.3, and the spatial publish was slower in two of three pairs. One guess is that the page

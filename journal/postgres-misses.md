@@ -119,7 +119,7 @@ rate to a slow leader. Both change the consensus path, and were not built.
 
 ## The targets
 
-[postgres.md](../docs/reference/benchmarks.md#postgresql) has the last run of each case. The least time of a publish is taken as its compressed size over the 145 MB/s of the
+[The earlier benchmarks](earlier-benchmarks.md#postgresql) have the last run of each case. The least time of a publish is taken as its compressed size over the 145 MB/s of the
 slowest store node, with zstd ratios of other indexes of each type: 2.3, 2.0, 1.9, 1.1 and 1.3. An idle publish of the IVFFlat index took 1.2 to 1.4 s against that 1.0.
 Heap pages were 3.1 times smaller on the network, so one process's scan in 1.25 s used 131 of 157 to 169 MB/s.
 

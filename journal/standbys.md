@@ -65,7 +65,7 @@ A review of the code found six faults. Tests reproduce them; the last is the sce
 
 ## Measurements
 
-VMs 2 to 3 ms apart; [the manual](../docs/reference/benchmarks.md#standbys) has the last runs.
+VMs 2 to 3 ms apart; [the earlier benchmarks](earlier-benchmarks.md#standbys) have the last runs.
 
 **Following.** A round is three requests: wait for an LSN, look up the WAL relation, read its pages. That is the roofline of this protocol, 7 ms, plus up to 10 ms until a
 follower applies the record. The first lookup then reads five index levels and a table page, each in one or two round trips.
