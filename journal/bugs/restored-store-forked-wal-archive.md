@@ -35,6 +35,9 @@ Another data directory continues that timeline only if more than half of those v
 
 The owner's identity changes with a reboot, and with a start that fetches WAL. Both follow a power loss, so the rule compares only the identity's origin, and also that from before the start.
 
+A review found that the leader listed a voter's last known incarnation although another node had reported its restart, which a partition between the two could prolong. Such a voter now counts as restarted
+(`a_replaced_process_is_not_listed_as_running`).
+
 **Cost.** One more request a second from each primary, and one page for each restart of a voter. A failover stops the archive until an operator confirms it, if the store has restarted and the previous primary has not reached it since.
 Patroni starts every member as a standby, so each stop of the whole cluster has that cost there.
 

@@ -179,10 +179,11 @@ impl<E: Environment> Replica<E> {
             .fold(self.incarnation, |digest, peer| digest ^ peer.incarnation)
     }
 
-    /// Returns the incarnation of each voter, or `None` if this replica knows none.
+    /// Returns the incarnation of each voter, or `None` if this replica does not know that of its latest process.
     pub fn list_incarnations(&self) -> Vec<Option<u64>> {
         let find_incarnation = |voter| match to_raft_id(voter) == self.node.raft.id {
             true => Some(self.incarnation),
+            false if self.is_replaced_peer(voter) => None,
             false => self.peers.get(&voter).map(|peer| peer.incarnation),
         };
         (self.get_configuration().voters.iter())

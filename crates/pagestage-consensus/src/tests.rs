@@ -15,7 +15,11 @@ use crate::*;
 
 const PEERS: [StoreNodeId; 2] = [StoreNodeId(1), StoreNodeId(2)];
 
-struct FixedEnvironment;
+#[derive(Default)]
+struct FixedEnvironment {
+    /// Another node has reported a later process of this one.
+    replaced_node: Option<StoreNodeId>,
+}
 
 impl Environment for FixedEnvironment {
     type Proposer = ();
@@ -36,8 +40,8 @@ impl Environment for FixedEnvironment {
         false
     }
 
-    fn get_start_time(&self, _: StoreNodeId) -> u64 {
-        0
+    fn get_start_time(&self, node: StoreNodeId) -> u64 {
+        (self.replaced_node == Some(node)).into()
     }
 
     fn list_configured_nodes(&self) -> BTreeSet<StoreNodeId> {
@@ -87,8 +91,15 @@ fn open_replica(peers: &[StoreNodeId], is_complete: bool) -> TestReplica {
         configuration_changes: Vec::new(),
     };
     let group = GroupId::Database(DatabaseId(0));
-    let mut replica =
-        Replica::open(group, config, FixedEnvironment, log, Entrance::Isolated, 0).unwrap();
+    let mut replica = Replica::open(
+        group,
+        config,
+        FixedEnvironment::default(),
+        log,
+        Entrance::Isolated,
+        0,
+    )
+    .unwrap();
     complete_writes(&mut replica);
     replica
 }
@@ -429,8 +440,15 @@ fn the_first_write_has_every_replayed_change_of_the_members() {
         configuration_changes: changes.into(),
     };
     let (group, entrance) = (GroupId::Metadata, Entrance::Isolated);
-    let mut replica =
-        Replica::open(group, build_config(), FixedEnvironment, log, entrance, 0).unwrap();
+    let mut replica = Replica::open(
+        group,
+        build_config(),
+        FixedEnvironment::default(),
+        log,
+        entrance,
+        0,
+    )
+    .unwrap();
     let Some(Effect::Write(LogWrite {
         state: StoredReplica::Live(state),
         ..
@@ -710,4 +728,15 @@ fn a_candidate_doubles_its_timeout_until_it_sees_a_leader() {
     (replica.node.raft).become_follower(term, to_raft_id(PEERS[0]));
     complete_writes(&mut replica);
     assert_eq!(measure_election_ticks(&mut replica, 0) / ELECTION_TICKS, 1);
+}
+
+#[test]
+fn a_replaced_process_is_not_listed_as_running() {
+    let mut replica = create_replica(&PEERS);
+    for peer in PEERS {
+        step_response(&mut replica, peer, MessageType::MsgHeartbeatResponse, 0);
+    }
+    assert_eq!(replica.list_incarnations()[1..], [Some(1), Some(1)]);
+    replica.environment.replaced_node = Some(PEERS[1]);
+    assert_eq!(replica.list_incarnations()[1..], [Some(1), None]);
 }
