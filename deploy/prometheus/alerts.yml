@@ -142,6 +142,15 @@ groups:
         annotations:
           summary: 'The standby {{ $labels.standby }} of {{ $labels.instance }} is {{ $value | humanizeDuration }} behind.'
 
+      # The archive command fails, or a successor waits for pagestage/continue-timeline.
+      - alert: PagestageWalNotArchived
+        expr: pagestage_unarchived_wal_bytes > 64 * 1024 * 1024
+        for: 30m
+        labels:
+          severity: critical
+        annotations:
+          summary: 'The archive lacks {{ $value | humanize1024 }}B of the WAL of {{ $labels.instance }}. The server log has the reason.'
+
       # The lag grows while the agent copies a large index. The store keeps the records meanwhile.
       - alert: PagestageBackupLagging
         expr: pagestage_backup_lag_seconds > 900

@@ -115,9 +115,10 @@ def test_dashboard_and_alerts_work_with_prometheus(testbed):
         assert_correct(poll_until(lambda query=expression: get_latest_sample(query), 30, 0.5), expression)
 
     paths = [DEPLOY_DIRECTORY / "prometheus/alerts.yml", DEPLOY_DIRECTORY.parent / "docs/guide/monitoring.md"]
-    standby_names = {name for path in paths for name in re.findall(r"pagestage_standby_\w+", path.read_text())}
-    missing_names = standby_names - set(call_api("metadata"))
-    assert_correct(standby_names and not missing_names, f"of {standby_names}, no server exports {missing_names}")
+    pattern = r"pagestage_(?:standby|unarchived)_\w+"
+    server_names = {name for path in paths for name in re.findall(pattern, path.read_text())}
+    missing_names = server_names - set(call_api("metadata"))
+    assert_correct(server_names and not missing_names, f"of {server_names}, no server exports {missing_names}")
 
     rules = [rule for group in call_api("rules")["groups"] for rule in group["rules"]]
     failed_rules = [(rule["name"], rule.get("lastError")) for rule in rules if rule["health"] != "ok"]

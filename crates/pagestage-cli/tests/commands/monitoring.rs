@@ -69,6 +69,7 @@ fn alert_rules_and_documentation_name_only_existing_metrics() {
             .filter(|word| word.starts_with("pagestage_"))
             // Only PostgreSQL exports these. The scenario `test_monitoring.py` checks them.
             .filter(|word| !word.starts_with("pagestage_standby_"))
+            .filter(|word| *word != "pagestage_unarchived_wal_bytes")
             .collect();
         assert!(!names.is_empty(), "{path} names no metric");
         for name in names {
