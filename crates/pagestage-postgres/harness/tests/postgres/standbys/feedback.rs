@@ -84,6 +84,26 @@ fn snapshot_outlasts_vacuums_and_rebuilds_until_the_setting_is_off() -> Result<(
     Ok(())
 }
 
+/// Rewrites a table whose rebuilt TOAST index lacks a deleted row that a standby still needs.
+fn rewrite_after_a_rebuild_of_the_toast_index() -> Result<()> {
+    let (testbed, mut primary) = start_with_entries("")?;
+    primary.run_script(
+        "CREATE TABLE documents (id int, body text STORAGE EXTERNAL);
+         INSERT INTO documents VALUES (1, repeat('x', 5000))",
+    )?;
+    let standby = testbed.start_standby("standby", FEEDBACK)?;
+    let _session = open_snapshot(&standby, &testbed.server)?;
+    primary.run_script(
+        "DELETE FROM documents; REINDEX TABLE CONCURRENTLY documents; VACUUM FULL documents",
+    )
+}
+
+#[test]
+#[should_panic(expected = "missing chunk number 0")]
+fn known_issue_rewrite_fails_after_a_rebuild_of_the_toast_index() {
+    rewrite_after_a_rebuild_of_the_toast_index().unwrap();
+}
+
 #[test]
 fn horizon_survives_restarts_of_the_store_and_the_primary_and_a_failover() -> Result<()> {
     let (mut testbed, _) = start_with_entries("")?;
