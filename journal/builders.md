@@ -154,3 +154,64 @@ During the load, at 2.0 million rows a second, the rewriter fell behind: the thr
 
 **The questions for separate machines:** does the rate hold for 2 billion rows, whose 156 GB do not fit one machine's disk, with a builder and a store node killed? Is the link's window what limits the publish over a real network?
 And do the time per row and the memory of one index stay flat up to a machine's disk? The smallest cluster has one primary, eight builders, and 20 store nodes with 24 GB each, of which the three with the log need most of theirs during the load.
+
+The table had 200 partitions of 10 million points: 136.5 GB, and 63.0 GB of GiST indexes. The primary and the builders had 8 cores, and the store nodes 4, with TLS. The hosts stole up to 1.3 cores, and their speeds differ.
+The programs were the shipped build of 87da7249 with three later fixes and the [window for jitter](isolation.md#jitter-closed-the-links-window) of 15c83d2e. The commands are those above, with `--jobs 4` for each builder,
+`--builder-slots 32`, `--warm-up-seconds 10` and `--control-seconds 15`. The traffic was 1,000 transactions a second, and the primary had a page cache of 8 GB.
+
+| Where | Rebuilt | Million rows/s | Read p99, ms: before; during | Commit p99, ms: before; during | Slowest request, ms |
+|---|---|---|---|---|---|
+| Eight builders | All in 73.0 s | 27.4 | 28.6; 50.6 | 58; 145 | 272 |
+| | All in 67.3 s | 29.7 | 11.5; 33.7 | 23; 142 | 312 |
+| | All in 75.9 s | 26.3 | 15.6; 51.8 | 39; 175 | 362 |
+| The same, with one builder and the leader's store node killed | All in 81.1 s | 24.7 | 12.8; 53.7 | 27; 159 | 401 |
+| One builder | 17 partitions in 60.3 s | 2.8 | 18.8; 19.3 | 37; 38 | 79 |
+| On the primary, with 8 processes | 9 in 30.2 s | 3.0 | 15.1; 44.2 | 32; 127 | 245 |
+
+The kills ended four jobs, which other builders repeated. Eight standbys then checked all 2 billion rows against their indexes, in 183 to 255 s, and their updates added up to the 105,648 that had been acknowledged.
+Without traffic, the first build of these indexes took 40.9 s, or 48.9 million rows a second.
+
+The run with one builder ended at a deadline with three more builds begun, so its rate is 2.8 to 3.3 million. Eight builders reached 100% or more of eight times that, **but this builder was one of the slower machines:**
+its scans took 3.3 s against the pool's median of 1.7 to 2.1, and on a median machine the ratio could be below 80%. The primary spent 63 to 80 ns of CPU time per row, against about 950 ns for a local build.
+
+| Median seconds of a job, in the three runs | |
+|---|---|
+| Start of the builder's server, replay of 48 to 89 MB of WAL, and the check of the installation | 5.1 to 5.3 |
+| Table scan | 1.7 to 2.1 |
+| Publish of 315 MB | 0.63 to 0.66 |
+| Catch-up and the warming of the primary's cache | 1.4 to 2.2 |
+
+**The bottleneck of the rate is each job's start,** at half of its time. It took 3.0 s with the code of 0bb9f4e9, and I did not isolate the increase. A builder used 3.5 of its 8 cores, and a store node 1 to 2.5 of its 4.
+
+**The bottleneck of the latency is probably the primary's link.** It reads each new index once to select the pages for its cache, so it received 190 to 220 MB/s to keep a few percent of them. With one builder it received 24 MB/s, and the p99 did not change.
+A builder could make that selection, because it has the pages. That is not built. Until it is, fewer job slots trade the rate for latency.
+
+#### HNSW
+
+The table had 128 partitions of 50,000 vectors with 128 dimensions. Eight builders rebuilt them in 51.0 s, or 125,000 rows a second. The same slow builder alone finished 14 and began 5 more in 60.2 s, or 11,600 to 15,800 a second.
+Its graphs took 10.9 s against the pool's median of 6.6. Each is one run, at 50 transactions a second, and the recall was not checked.
+A search took 0.5 s even before the job, because the restarted primary read its graphs from the store page by page. A first run at 500 transactions a second overloaded the primary for that reason, and took 82.8 s.
+
+#### One index
+
+One 8-core primary rebuilt an unpartitioned table locally under the same traffic, with `maintenance_work_mem = 1GB`, 2 GB of shared buffers and a page cache of 1 GB. At 320 million rows, the index of 10 GB and its sort files took 17.6 GB of that machine's 24.
+The first rows had seven store nodes, and the last rows another primary and the 20 nodes above, so only the [alternating runs](isolation.md#jitter-closed-the-links-window) isolate the window's gain.
+
+| Code | Rows | Seconds | ns per row | Publish, s | Peak memory with shared buffers, MB |
+|---|---|---|---|---|---|
+| 0bb9f4e9 | 20 million | 6.6, 4.3, 7.7 | 331, 215, 386 | 4.1, 1.8, 4.9 | 582 |
+| | 80 million | 22.0, 20.6, 26.0 | 275, 258, 325 | 12.0, 10.2, 14.0 | 883 |
+| | 320 million | 155, 162, 166 | 484, 505, 517 | 67, 79, 100 | 2,252 |
+| With the window for jitter | 20 million | 3.9, 3.5, 3.5 | 196, 173, 175 | 0.99, 0.78, 0.88 | 650 |
+| | 320 million | 78, 77, 69 | 245, 239, 216 | 8.1, 7.9, 7.4 | 1,930 |
+
+The time per row is 1.37 times as high at 16 times the size, where the sort files no longer stay in memory. The memory is within the settings, but I did not separate its parts, so it is not shown to be flat.
+In the last run, the commit p99 rose from 72 to 474 ms and one commit took 1.6 s, while the primary wrote 240 MB/s to the disk that also has its WAL.
+
+#### The load
+
+The load took 1,146 s, with the stops below. With the code of 0bb9f4e9, the rewriter moved only 56 MB/s of pages off the three nodes with the log while the load ran, against 900 MB/s when it was paused.
+Those nodes filled after 960 million rows. The loader got `disk_full` and retried, and the store moved one replica of the log to an empty node. The leader's link window had closed, as its round trips were 13 to 18 ms behind the log's own traffic.
+With 1 MiB added to that window, the rewriter kept up, and the nodes stayed near 6 GB. **The window for jitter was not tried under this load,** and its cap of eight round trips is too low for such a queue.
+
+My restart script then left two of the three voters down for 2.5 minutes. The primary and its loader waited, and continued without an error.

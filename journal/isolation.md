@@ -124,6 +124,35 @@ The rebuilds take less than half the time, and 20 servers have a shorter tail. *
 controller kept it near 1.5 for 8 s by leaving the server's cores idle. The scan now runs at 1.5 GB/s, with as many processes as the server has cores. How much of the delay is its run queue and how much its link was not measured.
 `max_parallel_maintenance_workers` and `pacing.max_rate` trade that speed for latency.
 
+## Jitter closed the link's window
+
+Between virtual machines, a loaded publish sent about 25 MB/s over a link that carries several hundred. `ss` showed shortest round trips of about 1 ms, and smoothed ones of 2.5 to 18 ms.
+A window of `16 KiB + rate × 1.5 × shortest` has the fixed point `rate = 16 KiB / (usual − 1.5 × shortest)` whenever the usual round trip exceeds 1.5 times the shortest. Constant delays in the earlier runs had hidden that.
+
+An experimental build read its parameters from a file. One 8-core primary rebuilt 20 million points under 1,000 transactions a second, with seven store nodes and TLS. The variants alternated.
+
+| Added to the window | Publish of 630 MB, s | Median read during the rebuild over that before | Behind a link of 400 Mbit/s: publish, s | Smoothed round trip there, ms |
+|---|---|---|---|---|
+| Nothing | 7.0, 1.7, 5.2 | 0.5, 0.5, 0.8 | 6.7, 6.2 | 18, 14 |
+| 240 KiB | 1.1, 1.1, 1.7 | 1.2, 2.3, 1.4 | 3.0, 3.0 | 20, 19 |
+| 2 MiB | 0.57, 0.57, 0.90 | 1.3, 0.6, 0.7 | | |
+| One mean deviation of the round trip | | | 3.4, 3.1 | 21, 20 |
+| **Two mean deviations** | 0.78, 0.94, 1.33 | 0.6, 1.0, 1.1 | 3.1, 3.1 | 26, 24 |
+| Four mean deviations | 1.2, 0.84, 1.3 | 2.5, 1.3, 0.9 | | |
+
+The p99 before a rebuild varied from 8 to 61 ms, so these runs cannot rank the variants by latency. A fixed addition would put 2 ms of queue on every link of 1 Gbit/s, also on one without jitter.
+The deviation is near zero on such a link, and on the capped one it did not make the queue grow without bound. The committed version also limits it to eight round trips, so that a delayed acknowledgement does not open the window of a short path.
+
+On [the pool with 2 billion rows](builders.md#two-billion-points), in alternating runs of the experimental build:
+
+| Window | Million rows/s | Publish of 315 MB, s | Read p99 during the job, ms | Commit p99, ms |
+|---|---|---|---|---|
+| Before | 25.4, 26.2, 25.1 | 2.24, 2.17, 2.28 | 50, 49, 62 | 148, 217, 186 |
+| Two mean deviations | 29.5, 27.2, 27.7 | 0.67, 0.78, 0.69 | 69, 158, 48 | 213, 417, 187 |
+
+The publish is 3.2 times as fast, but the job only 1.09 times, because other phases dominate. **The p99 was higher in two of three pairs.** The three runs of the committed version had 34 to 52 ms for reads and 142 to 175 ms for commits.
+I kept the change for the single large index, whose rebuild was half publish. The scenarios of `measure-isolation` were not repeated with it.
+
 ## A missed point of the sweep
 
 One sweep did not reach `manager.finish.write_incomplete`. That point needs a late writer that dies with a page locked, but the fault drew one of four steps, of which two hold the lock. Six sweeps needed 3 to 6 kills for
