@@ -16,4 +16,5 @@ never existed from one that its disk has lost, and waits for all other voters.
 | Create the replica on the full disk | The node can neither log nor apply the placement, so it does not know the database. |
 | Let the metadata group's witness vouch that the stopped process had no other replicas | This could be safe, but it needs a new message and a new way out of the quarantine. The record must expire when any later process takes part in any such group, which that witness may not see. A mistake loses acknowledged entries. |
 
-**Test.** With three voters, this restart counts as a crash. [Four voters](../even-voter-counts.md) survive it, which the scenario `full_disk_restart_stalls_new_database` requires. Its case with three voters is an expected failure.
+**Test.** With three voters, this restart counts as a crash. [Four voters](../even-voter-counts.md) survive it, which the scenario `full_disk_restart_stalls_new_database` requires. Its case with three voters is an expected failure,
+which passed once on a loaded machine: the node released its reserve, and created the replica before the other program took that space.

@@ -114,7 +114,11 @@ def test_full_disk_loses_witness(testbed, is_control):
     assert_correct(is_readable and has_leader, f"store-1 exited with {exit_code}; problems: {store.list_problems()}")
 
 
-@pytest.mark.parametrize("voter_count", [pytest.param(3, marks=[pytest.mark.duration(90), pytest.mark.known_issue]), 4])
+# The stall needs the other program to take the reserve that node 1 releases, before that node creates its replica.
+@pytest.mark.parametrize(
+    "voter_count",
+    [pytest.param(3, marks=[pytest.mark.duration(90), pytest.mark.known_issue(is_timing_dependent=True)]), 4],
+)
 def test_full_disk_restart_stalls_new_database(testbed, is_control, voter_count):
     """Another program fills the disk of node 1, a database is created, and node 2 dies. The operator stops node 1 with
     SIGTERM, frees its disk, and starts it. The voters that run must then serve the new database. The control frees
