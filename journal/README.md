@@ -124,6 +124,7 @@ so `git grep -l WORD journal/bugs` finds the reports on a subject. [Known issues
 ## Reviews and audits by models
 
 - [Each promise, and the evidence for it](promise-audit.md)
+- [Earlier audits of the promises](earlier-promise-audits.md)
 - [The compute side, and fuzzing](compute-review.md)
 - [The store](store-review.md)
 - [PostgreSQL's source](postgres-source-audit.md)

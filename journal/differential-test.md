@@ -60,7 +60,7 @@ Kill runs with a standby passed 200 and 120 kills, and then 200 on the version b
 | A standby kept dirty buffers of a crashed transaction's relations | Checkpoints and evictions failed after a promotion | The server skips forks that do not exist, so the standby scans all buffers |
 | A standby whose lease had expired fenced the primary, and then stopped | No primary | A promotion takes a lease first |
 | A standby took the orphaned files of a dropped tablespace for another server's | It stopped when the location was reused | It recognizes its own link |
-| A promotion cancels conflicting queries at once, and a waiting `pg_promote` holds a snapshot | The caller got an error for a promotion that succeeded | A plain call releases the lock by which replay finds it. [An audit](promise-audit.md#read-only-nodes-and-standbys) corrected that fix. |
+| A promotion cancels conflicting queries at once, and a waiting `pg_promote` holds a snapshot | The caller got an error for a promotion that succeeded | A plain call releases the lock by which replay finds it. [An audit](earlier-promise-audits.md#read-only-nodes-and-standbys) corrected that fix. |
 | An invalid unlogged index has no init fork, and so no storage after a start | It cannot be moved or copied | Patch 85 |
 
 The first fix flushed the target's buffers instead of taking a restartpoint. The sync requests of files that an administrator had removed then

@@ -46,7 +46,7 @@ Only the first gave a wrong answer.
   aborts cleanly and the message names the cause, so it is permitted after an injected fault. The
   variant is still misleading.
 
-[promise-audit.md](promise-audit.md) reviews these three changes. It keeps the first, narrows the
+[earlier-promise-audits.md](earlier-promise-audits.md) reviews these three changes. It keeps the first, narrows the
 second and reverts the third.
 
 ## Wrong guess
