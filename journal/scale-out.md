@@ -89,7 +89,7 @@ The slow follower was then repeated with both versions alternating on the same m
 0.91 and 1.62 in the publishes for 87a4d55, and 1.09, 1.51 and 1.23 for 2918ec0. That shows no regression; the
 machines' noise is as large as the margin.
 
-## The repeat with windows and the layout codec
+## The repeat with windows
 
 The [windows](isolation.md) that replaced the latency controller were tuned on one machine, and each node bounds only what it sends.
 One machine cannot show what happens when 30 senders with their own links, cores and clocks meet on the same store nodes. The questions are:
@@ -100,3 +100,84 @@ One machine cannot show what happens when 30 senders with their own links, cores
 | Does the foreground bound hold while 30 of them publish, which a92209c missed at 1.9 to 2.3, and at what publish rate? | The same 40, and 12 of the store machines |
 | Do requests stall for less than 200 ms when a store node is killed at that peak? With a92209c they stalled for 1.2 s. | The same |
 | What share of its idle rate does one builder keep at 30% load? | 5 of the other store machines |
+
+**The rate still grows linearly. The bound is still missed, and the windows showed no gain over a92209c on these machines.**
+
+### Setup
+
+15c83d2e ran as shipped, and a92209c with fault points that were not armed. The machines were 2-core VMs with TLS, about 2 ms apart, whose network uses their own cores.
+Their speeds can differ by a factor of 2. In the worst interval of each run with 40 machines, a host took 45 to 72% of one compute machine's CPU time.
+Each run started from empty data directories, with a retention of 1 s and the workload's `[compute]` table in each node's configuration.
+The pages were generated, so both versions compressed them by about 1.55. Every run that ended verified every page, and had no violation and no aborted build.
+
+### Forty publishes into an idle store
+
+`scale-out.toml` ran once per row with three cycles, on store disks that were capped at 40 MiB/s.
+
+| Store nodes | Index size | 15c83d2e, MB/s | Jain index |
+|---|---|---|---|
+| 3 | 24 MiB | 76, 78, 77 | 0.999 or more |
+| 24 | 192 MiB | 612, 616, 622 | 1.000 |
+
+That is 100% of linear, and 98% from the best cycle with 3 nodes to the worst with 24. a92209c was not repeated. The figures in its manual, from other machines, are
+80, 76 and 77, and 612, 630 and 613 MB/s.
+
+### Thirty publishes under load
+
+`forty-machines.toml` ran on 12 store nodes with uncapped disks, at 115 requests/s per machine. That is 30% of the 383 that a92209c sustained there.
+
+The first run, of 15c83d2e with the workload's sizes of 16 to 192 MiB, reached its time limit of 480 s after six of eight cycles, so it has no latencies and no final verification.
+Its cycles published 240, 205, 211, 179, 203 and 193 MB/s. Wrong guess: that a cycle would take 35 s. It took 49 to 112 s, of which the publish was 13 to 19 s.
+Most of the rest was presumably the paced verification of the new indexes; that was not timed.
+
+The other runs therefore used indexes of 16 to 32 MiB, and 3 s for `run.control` and `run.post_commit`. Each version ran once, not three times, and the only null runs are each run's own null intervals.
+A cell has the median p99 ratio during the publish, with its 90% interval and the worst node.
+
+| | 15c83d2e | a92209c |
+|---|---|---|
+| MB/s (slowest and fastest cycle) | 151 (116, 183) | 185 (158, 229) |
+| MB/s without load, two cycles | 395, 473 | Not run |
+| Lowest Jain index of a cycle | 0.94 | 0.97 |
+| Bystanders' reads | 2.18 (1.40-3.55; 3.6) | 1.70 (1.19-5.19; 6.2) |
+| Bystanders' writes | 1.99 (1.02-3.81; 7.6) | 1.90 (0.78-3.23; 3.0) |
+| Reads on builders' nodes | 2.08 (1.35-2.92; 5.1) | 1.84 (1.41-2.34; 3.9) |
+| Writes on builders' nodes | 1.92 (1.16-2.94; 18.5) | 1.77 (1.22-3.78; 5.8) |
+| Median ratios after the commit | 1.12 to 1.30 | 1.16 to 1.41 |
+| Median ratios of the null intervals | 0.97 to 1.16 | 0.96 to 1.02 |
+| Slowest request with builds; without | 1,016 ms; 365 ms | 1,028 ms; 546 ms |
+| Verdict | Inconclusive: one null ratio is 1.16 | **Fail** |
+
+The intervals overlap, so the runs do not rank the versions' latencies. Neither shows that the bound holds. 15c83d2e kept 35% of its idle rate, where the target is 50%.
+
+### A store node is killed
+
+This was one run of 15c83d2e with two cycles and indexes of 16 to 48 MiB. One store node got SIGKILL about 3 s into the first publish of 7.5 s, and restarted 6 s later.
+The trigger was the growth of its extents. It also fired on another node before the first cycle, and that node had restarted about 3 s before the publish. The second publish had no fault.
+
+| Publish | MB/s | Slowest read | Slowest write | Machines with a write of over 200 ms |
+|---|---|---|---|---|
+| With the kill | 149 | 553 ms | 680 ms | 19 of 40 |
+| Without | 185 | 404 ms | 391 ms | 6 of 40 |
+
+All 60 builds committed at their first attempt. The limit of 200 ms is missed, but these machines also miss it without a fault, so the run does not isolate the failover's share.
+The 1.2 s of a92209c is from other machines, with a slow disk in addition.
+
+### One builder and one bystander
+
+`foreground-bound.toml` ran with its spatial build of 512 MiB alone, three store machines, 4 s for `run.control`, and 811 requests/s per machine: 30% of the capacity of a92209c there.
+Each version ran once, while the forty machines ran their own test on other VMs.
+
+| | 15c83d2e | a92209c |
+|---|---|---|
+| MB/s without load, three cycles | 179, 198, 149 | 193, 176, 178 |
+| MB/s under load (slowest and fastest cycle) | 44 (26, 94) | 63 (44, 87) |
+| Share of the idle rate | 25% | 35% |
+| Bystander's reads; writes | 2.03 (1.56-3.10); 2.19 (1.78-2.69) | 1.55 (1.26-2.03); 1.77 (1.38-2.13) |
+| Reads on the builder's node; writes | 1.64 (1.28-2.41); 1.90 (1.16-2.69) | 2.14 (0.73-5.70); 2.26 (0.87-4.67) |
+| Median ratios of the null intervals | 0.95 to 1.03 | 0.80 to 1.08 |
+| Slowest request with builds; without | 323 ms; 85 ms | 252 ms; 142 ms |
+| Most CPU time that a host took | 15% | 34% |
+| Verdict | **Fail** | Inconclusive |
+
+In both loaded comparisons, 15c83d2e published more slowly than a92209c, by 18 and 30%. With one run each, that may be noise or a regression.
+The cause was not examined. The tunnels compete with the nodes for two cores, so the test should be repeated on machines with real network devices before the windows are tuned on it.
