@@ -1,7 +1,7 @@
 # A rewrite fails after a concurrent rebuild of the TOAST index
 
 **Symptom.** In the differential schedule with seed 510016 and `--backups`, `CLUSTER` failed with `missing chunk number 0 for toast value`, and succeeded on the reference.
-The schedule had `hot_standby_feedback`, and had run a `DELETE` and a `REINDEX TABLE CONCURRENTLY` a second earlier.
+The schedule had `hot_standby_feedback`, and had run a `DELETE` and a `REINDEX TABLE CONCURRENTLY` a second earlier. Seed 500051 failed likewise, with an `UPDATE` and `VACUUM FULL`.
 
 **Cause.** A concurrent build indexes only the rows of its snapshot, so the new TOAST index lacks the chunks of deleted rows. The build waits for older snapshots on the primary, but not for a standby's.
 The standby's horizon keeps the deleted row "recently dead", so a rewrite copies it, and does not find its chunks. My first guess was a horizon that had moved backwards.

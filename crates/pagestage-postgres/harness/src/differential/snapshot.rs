@@ -122,11 +122,11 @@ fn list_index_queries(session: &mut Session) -> Result<Vec<String>> {
     Ok(rows.iter().filter_map(format_query).collect())
 }
 
-/// Waits until `standby` has replayed the commits of `primary`. Returns `false` if it waits for a
+/// Waits until `standby` has replayed the WAL of `primary`. Returns `false` if it waits for a
 /// snapshot instead.
 pub fn wait_for_replay_or_conflict(standby: &Server, primary: &mut Session) -> Result<bool> {
-    let position: String = primary.query_value("SELECT pg_current_wal_flush_lsn()::text")?;
-    // A flush can end inside a record, which the next commit completes.
+    let position: String = primary.query_value("SELECT pg_current_wal_insert_lsn()::text")?;
+    // This commit flushes a preceding abort, until whose replay the standby holds that transaction's locks.
     primary.run_statement("SELECT pg_logical_emit_message(true, '', '')")?;
     retry_until_ok(|| {
         // Replay can hold a lock on a catalog of any other database.
