@@ -31,4 +31,4 @@ The test is `builder_without_a_module_or_a_data_file_is_refused_by_name`.
 ## An undefined setting was empty
 
 The builder's worker connects as the bootstrap superuser. A default of that role for an unknown name creates a placeholder variable, which a reset leaves as an empty string, where the session gets a null.
-Refusing the builder would also hit a default such as `hnsw.ef_search`, which is a placeholder until its module is loaded. A patch now exports the removal of a placeholder. The test is `undefined_setting_is_null_on_a_builder`.
+Refusing the builder would also hit a default such as `hnsw.ef_search`, which is a placeholder until its module is loaded. A patch now exports the removal of a placeholder. A review found that parallel workers create it again when they connect, so the patch also removes it there. The test is `undefined_setting_is_null_on_a_builder`.

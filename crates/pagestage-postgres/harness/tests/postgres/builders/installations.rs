@@ -239,9 +239,11 @@ fn undefined_setting_is_null_on_a_builder() -> Result<()> {
     // A session loads the defaults of its role only when it connects.
     (testbed.connect()?).run_statement("ALTER ROLE postgres SET app.tenant = 'other'")?;
     session.run_script(
-        "CREATE FUNCTION get_tenant(id int) RETURNS text IMMUTABLE LANGUAGE sql
+        "CREATE FUNCTION get_tenant(id int) RETURNS text IMMUTABLE PARALLEL SAFE LANGUAGE sql
              AS $$ SELECT current_setting('app.tenant', id IS NOT NULL) $$;
-         CREATE INDEX CONCURRENTLY items_tenant ON items (get_tenant(id)); SET enable_seqscan = off",
+         ALTER TABLE items SET (parallel_workers = 2);
+         CREATE INDEX CONCURRENTLY items_tenant ON items (get_tenant(id));
+         SET enable_seqscan = off; SET max_parallel_workers_per_gather = 0",
     )?;
     assert_eq!(builder.count_builds(&testbed.server.read_log()), 1);
     assert_eq!(
