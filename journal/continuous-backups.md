@@ -54,7 +54,7 @@ Segments need no such write, because two overlapping segments are both true.
 
 ## Measurements
 
-[The benchmark](../docs/reference/benchmarks.md#continuous-backups) has the figures of one run at 23.7 GB.
+[The benchmark](../docs/reference/benchmarks.md#continuous-backups) has the figures of later runs. These notes are on the first, at 23.7 GB.
 
 - Sharing prefixes made 36.2 MB of page writes 25.7 MB in the repository, manifests included. The last version of each page alone had 24.9 MB, so keeping every LSN restorable cost 3%. The lossy design was therefore never built.
 - The first snapshot raised the p99 latency from 6.8 to 46.6 ms. It read 2.3 GB of pages per second as background work, and synced 500 MB/s to the disk that the Raft logs use. Which of the two matters was not separated. A repository on another disk is the next experiment.

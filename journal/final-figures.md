@@ -14,7 +14,7 @@ Commit 0bb9f4e9 alternated with the unpatched server. a92209c ran later on the s
 | SP-GiST, 3 million | 0.727 | 14.7, 14.6, 15.0 | 15.1, 14.8, 15.2 | Not run |
 | GIN, 3 million | 0.727 | 15.3, 17.4, 12.5 | 15.6, 9.55, 10.7 | Not run |
 | IVFFlat, 1 million | 0.733 | 4.27, 3.78, 3.41 | 4.20, 3.38, 3.26 | Not run |
-| HNSW, 200,000 | 0.739 | 7.62, 8.95, 8.52 | 9.73, 8.79, 10.2 | Not run |
+| HNSW, 200,000 | 0.739 | 7.62, 8.95, 8.52 | 9.73, 8.79, 10.2 | 12.3, 12.6, 10.6, on another VM |
 | GiST, 6 million, cache of 150 MB | 0.743 | 14.3, 13.3, 12.8 | 0.63, 0.80, 0.76 | 21.6, 20.7, 27.9 |
 | B-tree, the same | 0.743 | 4.18, 4.60, 4.46 | 1.45, 1.52, 1.74 | 9.63, 9.37, 8.19 |
 
@@ -64,7 +64,7 @@ The B-tree's p99 thus missed its target on one VM and met it on another, and IVF
 - **SP-GiST, 3% slower.** Its build is one process of the server's own code: 14.7 s staged and 14.0 s on stock. The publish takes 0.35 s, and the omitted validation saves 0.7 s. Even a free publish would only reach stock's time.
 - **HNSW, 14% slower.** pgvector's build phase took 9.1 s against 6.9 s, which is more than the whole difference. That phase now includes the catch-up, which inserts about 530 rows into the graph; stock does such work in its validation, in 1.5 s. The publish adds 0.57 s. The phase was not profiled.
 - **GIN's first queries, 7 times slower.** Each takes 2.5 ms more. A guess is that the catch-up leaves its 600 to 900 rows in GIN's pending list, which each query scans, whereas stock's validation first empties that list. That was not checked.
-- **The p99 of a GiST rebuild.** About 7 reads exceed 2 ms, as in every other cached rebuild but HNSW's. They are 0.5% of the reads in 1.5 s. Stock has six times as many, spread over 45 s.
+- **The p99 of a GiST rebuild.** About 7 reads exceed 2 ms, and 4 to 10 in the other cached rebuilds but HNSW's. They are 0.5% of the reads in 1.5 s. Stock has six times as many, spread over 45 s.
 - **The p99 with a small cache.** In the publish it is 1.2 to 1.4 ms, so the delay is in the build. Its scan reads 650 MB in 0.22 to 0.29 s on 16 processes, from store nodes on the same cores. a92209c's GiST scan was one process, and had the lower p99.
 
 ## Small indexes
@@ -82,7 +82,19 @@ It [waits for one commit, or five](small-builds.md), and a commit takes about 1 
 
 ## Loads and updates
 
-The VM's processors waited 266 s for their host during the 265 s of these runs of 0bb9f4e9.
+On a second VM, the three versions alternated, with 4 million rows. The current benchmark program drove the server and the store of a92209c through `--cluster`, so all had data checksums.
+
+| | Stock | 15c83d2e | a92209c |
+|---|---|---|---|
+| Parallel `COPY`, MB/s | 264, 270, 294 | 225, 253, 256 | 217, 231, 232 |
+| Commit p50 before it, ms | 0.63, 0.50, 0.57 | 1.86, 1.72, 1.90 | 1.89, 1.70, 1.87 |
+| Commit p50 during it, ms | 2.92, 2.60, 3.04 | 31.9, 27.6, 29.6 | 29.5, 29.3, 28.2 |
+| Updates per second | 27,389, 32,687, 32,895 | 7,819, 8,824, 8,811 | 8,350, 8,937, 7,897 |
+| Commit p50 of one client, ms | 0.28, 0.25, 0.27 | 1.25, 1.26, 1.16 | 1.23, 1.19, 1.16 |
+
+**Only `COPY` has changed since a92209c, by 4 to 10%.** An update cost the store 47 kB of writes, or 0.4 GB/s. Its 32 clients each wait 3.6 ms for a commit; that wait was not profiled.
+
+The first VM's processors waited 266 s for their host during the 265 s of these runs of 0bb9f4e9.
 
 | | Stock | 0bb9f4e9 |
 |---|---|---|
@@ -93,3 +105,66 @@ The VM's processors waited 266 s for their host during the 265 s of these runs o
 | First `VACUUM` of 630 MB, s | 1.51, 1.38, 1.34 | 2.57, 2.98, 2.81 |
 
 The store's disk is not the limit: 293 MB/s at 3.6 bytes per byte are 1.05 of its 1.8 GB/s. [The leader's connection thread](log-pipeline.md#wrong-guesses) reads, decodes, proposes and sends each batch in sequence, and commits queue behind the batches in its socket.
+
+a92209c's first `VACUUM` of that table took 1.45 s, but without data checksums, so the two are not comparable.
+
+## Idle publishes
+
+The versions alternated. The benchmark of a92209c cannot read pages from a file, so it published the generated pages that have the lz4 and zstd ratios of such indexes.
+The VM's processors waited 380 s for their host during the 348 s that include these runs.
+
+| Pages | Version | MB/s | Roofline, MB/s | Stored bytes per byte | Compute CPU, s/GB |
+|---|---|---|---|---|---|
+| GiST | 15c83d2e | 2,373, 3,075, 2,998 | 7,413, 7,112, 7,067 | 0.54 | 1.79, 1.60, 1.63 |
+| | a92209c | 1,282, 1,353, 1,307 | | 1.77 | 3.65, 3.44, 3.53 |
+| HNSW | 15c83d2e | 979, 1,169, 1,192 | 1,951, 1,721, 1,721 | 2.05 | 2.55, 2.34, 2.27 |
+| | a92209c | 980, 986, 1,029 | | 2.48 | 4.46, 4.46, 4.06 |
+
+The disk's probe wrote 3.5 to 4.1 GB/s on 32 threads, and the CPU's roofline was 11 GB/s. HNSW writes 2.4 GB/s to that disk, and GiST only 1.6.
+GiST had [the same rate](layout-codec.md#end-to-end) on a VM whose roofline was 4,990 MB/s, so the disk is probably not its limit. Which stage is, was not measured. The same entry divides the CPU time.
+
+## Publishes beside queries
+
+The four ratios are those of reads and writes on the bystanders, and then on the builder's node, during the publish. a92209c had generated pages, and indexes of 256 and 192 MiB.
+
+| Requests/s | Version, pages | MB/s (slowest cycle) | Ratios | Worst node | Verdict |
+|---|---|---|---|---|---|
+| 20,458 | 37efe2dc, GiST | 781 (439) | 1.49, 1.49, 1.58, 1.61 | 1.85 | fail |
+| | | 967 (833) | 1.51, 1.55, 1.52, 1.44 | 1.59 | fail |
+| | 37efe2dc, HNSW | 275 (210) | 1.66, 1.64, 1.84, 1.93 | 1.71 | fail |
+| | | 370 (258) | 1.96, 1.91, 1.94, 2.01 | 2.01 | fail |
+| 7,773 | 15c83d2e, GiST | 503 (272) | 2.31, 2.29, 2.21, 2.30 | 2.80 | inconclusive |
+| | | 1,499 (1,216) | 1.99, 2.01, 1.82, 1.97 | 2.27 | inconclusive |
+| | | 1,469 (1,310) | 2.24, 2.37, 2.22, 2.17 | 2.55 | inconclusive |
+| | a92209c, spatial | 168 (111) | 1.20, 1.22, 1.27, 1.31 | 1.41 | pass |
+| | 15c83d2e, HNSW | 291 (133) | 1.88, 1.87, 1.94, 1.90 | 3.29 | inconclusive |
+| | | 460 (421) | 2.15, 2.28, 2.09, 2.36 | 2.37 | inconclusive |
+| | | 470 (442) | 2.14, 2.08, 2.42, 2.38 | 2.40 | inconclusive |
+| | a92209c, vector | 136 (91) | 1.20, 1.22, 1.21, 1.20 | 1.35 | inconclusive |
+| | 15c83d2e, GiST in paced `fenced` mode | 63 (63) | 1.12, 1.15, 1.24, 1.29 | 1.28 | inconclusive |
+| 2,591 | 15c83d2e, GiST | 1,391 (812) | 1.99, 2.07, 1.63, 2.02 | 2.30 | inconclusive |
+| | 15c83d2e, HNSW | 516 (485) | 1.84, 1.77, 1.54, 1.93 | 2.31 | inconclusive |
+
+The runs at the two lower rates had two faults of mine. I shortened `run.post_commit` to 1.5 s, so the store freed replaced indexes in build-free intervals, which makes a run inconclusive.
+And a92209c's capacity was measured as 25,911 requests/s while the host was busy; the next VM gave 68,194. The loads that were meant as 30 and 10% are thus about 11 and 4%.
+The host also took a fifth of the CPU time in the worst interval of the first GiST and HNSW runs at 7,773.
+
+At 20,458 requests/s, the pages came from smaller indexes, of 25 and 12 MB. A time limit ended the third GiST run without a result, and a92209c did not run at that rate, so the targets of 5 and 2.5 times its rate are not measured.
+
+**At equal load, the windows publish about 9 and 3.4 times as fast as a92209c's controller, and break the bound that it kept.** The roofline under load was 5,800 MB/s for GiST and 1,300 to 1,600 for HNSW.
+A ratio of 1.5 to 2 adds 1.5 to 2.5 ms to a read's p99, although the groups have their own cores. All nodes share one disk, and each store node has its own window on it, which is a likely cause that was not tested.
+
+## Other runs
+
+| 15c83d2e | Runs |
+|---|---|
+| Slowest request with a killed; a paused store node, ms | 87, 84, 70; 134, 143, 73 |
+| Fence hold: p99; maximum, ms | 0.203, 0.217, 0.233; 0.205, 0.236, 0.240 |
+| Staged write; read, over bare calls | 1.03, 1.09, 1.13; 1.09, 1.02, 1.01 |
+| Cache hit, ns | 46, 39, 44 |
+| Overlapped publish, s | 0.086, 0.111, 0.088 |
+
+One backup run of da6c087 had a first snapshot of 10.2 s with a p99 of 6.8 times its usual value, a log of 1.03 times the changed pages, and a restore of 865 MB/s.
+The faster of the two later snapshots had the higher p99. It wrote 835 MB/s to the disk of the Raft logs. The restore was not profiled.
+
+[The pool's misses](builders.md#two-billion-points) and [those of forty machines](scale-out.md#the-repeat-with-windows) have their own entries.
